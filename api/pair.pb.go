@@ -1656,9 +1656,11 @@ type RegistryUpdate struct {
 	History   *PairHistory  `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
 	DiskIds   []uint64      `protobuf:"fixed64,8,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// The update with the previous sequence was still in flight. This one fails with UNAVAILABLE unless that one is applied.
-	IsPipelined   bool `protobuf:"varint,9,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPipelined bool `protobuf:"varint,9,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
+	// Packs of the records that were still in flight. The update fails with UNAVAILABLE unless they arrive within seconds.
+	AwaitedPackIds []string `protobuf:"bytes,10,rep,name=awaited_pack_ids,json=awaitedPackIds,proto3" json:"awaited_pack_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegistryUpdate) Reset() {
@@ -1752,6 +1754,13 @@ func (x *RegistryUpdate) GetIsPipelined() bool {
 		return x.IsPipelined
 	}
 	return false
+}
+
+func (x *RegistryUpdate) GetAwaitedPackIds() []string {
+	if x != nil {
+		return x.AwaitedPackIds
+	}
+	return nil
 }
 
 // RegistryList reads a page of the stored records, oldest set first. It is accepted if epoch is current.
@@ -2081,7 +2090,7 @@ const file_pair_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12%\n" +
 	"\x04rank\x18\x03 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12+\n" +
 	"\x11expected_revision\x18\x04 \x01(\x04R\x10expectedRevision\x12#\n" +
-	"\x0eis_out_of_sync\x18\x05 \x01(\bR\visOutOfSync\"\xc4\x02\n" +
+	"\x0eis_out_of_sync\x18\x05 \x01(\bR\visOutOfSync\"\xee\x02\n" +
 	"\x0eRegistryUpdate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -2092,7 +2101,9 @@ const file_pair_proto_rawDesc = "" +
 	"is_drained\x18\x06 \x01(\bR\tisDrained\x12.\n" +
 	"\ahistory\x18\a \x01(\v2\x14.leasefs.PairHistoryR\ahistory\x12\x19\n" +
 	"\bdisk_ids\x18\b \x03(\x06R\adiskIds\x12!\n" +
-	"\fis_pipelined\x18\t \x01(\bR\visPipelined\"<\n" +
+	"\fis_pipelined\x18\t \x01(\bR\visPipelined\x12(\n" +
+	"\x10awaited_pack_ids\x18\n" +
+	" \x03(\tR\x0eawaitedPackIds\"<\n" +
 	"\fRegistryList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xa8\x01\n" +

@@ -3,6 +3,7 @@ package hub
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,13 +30,14 @@ var (
 
 // testCluster is three hub nodes and their offices in virtual time.
 type testCluster struct {
-	t       *testing.T
-	world   *simsched.World
-	network *simnet.Network
-	nodes   []*testNode
-	offices []*testOffice
-	config  Config // the template of the nodes that start from now on
-	idCount int
+	t             *testing.T
+	world         *simsched.World
+	network       *simnet.Network
+	nodes         []*testNode
+	storedPackIDs []string
+	offices       []*testOffice
+	config        Config // the template of the nodes that start from now on
+	idCount       int
 	// interceptForward runs on the sending node, before a forwarded request is sent and after its response.
 	interceptForward func(sender *testNode, request *api.ForwardRequest, isResponse bool)
 }
@@ -110,6 +112,7 @@ func (n *testNode) start() {
 	config := n.cluster.config
 	config.Node, config.Scheduler, config.Store = n.name, n.process, n.store
 	config.RaftTransport, config.Forwarder = testPeers{n, n.host}, testPeers{n, n.host}
+	config.HasPack = func(packID string) (bool, error) { return slices.Contains(n.cluster.storedPackIDs, packID), nil }
 	node, err := NewNode(config)
 	require.NoError(n.cluster.t, err)
 	n.node, n.host.Server = node, node

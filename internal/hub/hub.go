@@ -54,11 +54,12 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// The parts below are optional.
-	Objects        objectstore.Store // holds the archive
-	Audit          io.Writer         // gets JSON lines of this node's grants, revocations and conflicts, concurrently
-	Verifier       ContentVerifier   // required if garbage is ever collected
-	ReportPeerLoss func(node string) // see multiraft.Config
-	UsageInterval  time.Duration     // between a machine's reports of the contents that it uses
+	Objects        objectstore.Store                 // holds the archive
+	Audit          io.Writer                         // gets JSON lines of this node's grants, revocations and conflicts, concurrently
+	Verifier       ContentVerifier                   // required if garbage is ever collected
+	ReportPeerLoss func(node string)                 // see multiraft.Config
+	HasPack        func(packID string) (bool, error) // blocks; required if a filer names packs that are in flight
+	UsageInterval  time.Duration                     // between a machine's reports of the contents that it uses
 }
 
 // Node is safe for concurrent use.

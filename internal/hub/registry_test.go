@@ -61,3 +61,20 @@ func TestPipelinedUpdatesWaitForTheirPredecessorsAndShareCommits(t *testing.T) {
 		require.Equal(t, api.HubError_UNAVAILABLE, leeds.sendTo(c.nodes[0], newUpdate(updateCount+3), time.Minute).GetError().GetCode())
 	})
 }
+
+func TestUpdateWaitsForItsPacks(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		leeds, update := c.addOffice("leeds"), newUpdate(1)
+		leeds.claimFirstEpoch()
+		update.GetRegistry().GetUpdate().AwaitedPackIds = []string{"first", "second"}
+		c.storedPackIDs = []string{"first"}
+		require.Contains(t, leeds.sendTo(c.nodes[0], update, time.Minute).GetError().GetMessage(), "pack second has not arrived")
+		require.Zero(t, leeds.countStoredRecords())
+
+		wait := c.startTask(func() { leeds.mustCall(update) })
+		c.world.Sleep(time.Second)
+		c.storedPackIDs = append(c.storedPackIDs, "second")
+		require.Less(t, c.measure(wait), time.Second/2)
+		require.Equal(t, 1, leeds.countStoredRecords())
+	})
+}

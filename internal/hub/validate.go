@@ -163,7 +163,9 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 	v.checkOptionalID("office", office)
 	v.checkOptionalID("lease_session_id", request.GetLeaseSessionId())
 	switch body := request.GetBody().(type) {
-	case *api.HubRequest_Describe, *api.HubRequest_Registry:
+	case *api.HubRequest_Describe:
+	case *api.HubRequest_Registry:
+		v.checkCount("the number of awaited_pack_ids", len(body.Registry.GetUpdate().GetAwaitedPackIds()), 0, maxAwaitedPackCount)
 	case *api.HubRequest_OpenSession:
 		v.checkID("lease_session_id", request.LeaseSessionId)
 		v.checkShard(body.OpenSession.Shard)

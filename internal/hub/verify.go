@@ -33,6 +33,9 @@ func (n *Node) findDamage(ranges []*api.ContentRange) (*api.HubResponse, *api.Hu
 // dispatchVerified verifies the manifests of a request in the last generation that this node knows.
 // A shard that has a later one refuses the request and reports it.
 func (n *Node) dispatchVerified(requester *api.Requester, request *api.HubRequest) (*api.HubResponse, *api.HubError) {
+	if err := n.awaitPacks(request.GetRegistry().GetUpdate().GetAwaitedPackIds()); err != nil {
+		return nil, err
+	}
 	contents := state.ListContents(request.GetCommit())
 	for _, record := range request.GetRegistry().GetUpdate().GetRecords() {
 		contents = state.AppendContent(contents, record.GetDraft().GetBase())

@@ -71,6 +71,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Objects:       objects,
 		TrustDisk:     trustDisk,
 		Audit:         io.MultiWriter(auditCopy, p.openAudit(hubConfig.DataDirectory)),
+		HasPack:       func(packID string) (bool, error) { return blob.HasPack(p.ctx, objects, packID) },
 		Verifier:      collector.NewVerifier(p.ctx, objects),
 		UsageInterval: computeCollectionGrace(hubConfig) / usageReportsPerGrace,
 		Logger:        p.logger,

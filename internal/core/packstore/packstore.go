@@ -65,6 +65,21 @@ func (l LinkEstimate) ComputeDownloadWindow(hubTime time.Duration) uint64 {
 	return uint64(l.DownloadRate * (l.RoundTrip + hubTime).Seconds())
 }
 
+type sendHookKey struct{}
+
+// WithSendHook makes a PutPack with the returned context call onSent when an attempt has put its last byte on the link.
+// onSent does not block.
+func WithSendHook(ctx context.Context, onSent func()) context.Context {
+	return context.WithValue(ctx, sendHookKey{}, onSent)
+}
+
+// RunSendHook calls the function that WithSendHook has added to ctx, if any.
+func RunSendHook(ctx context.Context) {
+	if onSent, isSet := ctx.Value(sendHookKey{}).(func()); isSet {
+		onSent()
+	}
+}
+
 // Client reaches the blob service. It is safe for concurrent use.
 type Client interface {
 	// PutPack returns once chunks are verified and durable under packID. The hub expands deltas.

@@ -53,6 +53,7 @@ type Name struct {
 	IsBackup   bool // admitted without a lease by MayChangeAsBackup
 	IsFileLock bool // the operation is flock(2)
 	WasAbsent  bool // see ExpectsAbsence
+	IsGranted  bool // the hub has confirmed its lease during the call
 	WasBranch  bool // the name had a branch when the operation was admitted
 	// FollowsSaveStep stays set while the operation waits, since the client can take no other step meanwhile.
 	FollowsSaveStep bool

@@ -105,6 +105,16 @@ type Transfer struct {
 	IgnoreStored bool
 }
 
+// SentFunc is called when a request that is sent now should reach the hub as the last of packIDs becomes durable.
+// root is the result of the upload unless that fails.
+type SentFunc func(root *api.Content, packIDs []string)
+
+// PipelinedUploader saves a round trip for a request that lets the hub wait for packs.
+type PipelinedUploader interface {
+	// UploadPipelined is Store.Upload. Before it returns, it calls onSent at most once, unless that is nil.
+	UploadPipelined(draft *api.Draft, transfer *Transfer, onSent SentFunc) (*api.Content, error)
+}
+
 // NewDraft returns the Draft of committed content.
 func NewDraft(content *api.Content) *api.Draft {
 	return &api.Draft{Size: content.GetSize(), Base: content}

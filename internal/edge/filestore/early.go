@@ -103,7 +103,10 @@ func (f *file) startPassIfDueLocked() {
 
 // waitForBacklog slows a writer to the rate of the link while there is no standby and the hub answers.
 func (f *file) waitForBacklog() {
-	for f.isBacklogFull() && f.store.tasks.Sleep(backlogPollTime) {
+	for f.isBacklogFull() {
+		if !f.store.tasks.Sleep(backlogPollTime) {
+			return
+		}
 	}
 }
 

@@ -186,6 +186,11 @@ func (s *Store) Release(draft *api.Draft) {
 
 // Upload implements content.Store.
 func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	return s.UploadPipelined(draft, transfer, nil)
+}
+
+// UploadPipelined implements content.PipelinedUploader.
+func (s *Store) UploadPipelined(draft *api.Draft, transfer *content.Transfer, onSent content.SentFunc) (*api.Content, error) {
 	if transfer == nil {
 		transfer = &content.Transfer{}
 	}
@@ -197,7 +202,7 @@ func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Conte
 	}
 	s.Retain(draft)
 	defer s.Release(draft)
-	root, err := s.uploader.UploadDraft(draft, transfer)
+	root, err := s.uploader.UploadDraft(draft, transfer, onSent)
 	if err == nil {
 		s.warmer.Announce(root)
 	}

@@ -24,9 +24,16 @@ func (t *PrimaryTerm) ReadStandbyClock() replica.ClockReading {
 func (t *PrimaryTerm) StartSync(position uint64) {
 	t.monitor.Lock()
 	defer t.monitor.Unlock()
-	if t.isCurrentLocked() && position > t.store.Flusher().DuePosition() {
+	if t.isCurrentLocked() {
+		t.startSyncLocked(position)
+	}
+}
+
+func (t *PrimaryTerm) startSyncLocked(position uint64) {
+	if position > t.store.Flusher().DuePosition() {
 		t.store.Flusher().StartFlush()
 	}
+	t.writeThrough.Hasten(position)
 }
 
 // Confirm implements replica.PrimaryTerm.

@@ -60,7 +60,8 @@ func (t *PrimaryTerm) ReplicateDraft(draft *api.Draft) error {
 		}
 		if t.writeThrough != nil {
 			t.drafts.StartUpload(held, true)
-			return held.Uploaded() != nil
+			hubDraft, _ := held.GetHubDraft()
+			return hubDraft != nil
 		}
 		return false
 	}
@@ -89,10 +90,7 @@ func (t *PrimaryTerm) WaitDurable(position uint64) error {
 	t.monitor.Lock()
 	defer t.monitor.Unlock()
 	flusher := t.store.Flusher()
-	if position > flusher.DuePosition() {
-		flusher.StartFlush()
-	}
-	t.writeThrough.Hasten(position)
+	t.startSyncLocked(position)
 	appliedCount := flusher.AppliedCount()
 	err := t.waitWithQuorumLocked(t.monitor.DurablePositionMoved, func() bool { return t.positions.durable >= max(position, t.positions.start+1) })
 	for err != nil && t.isCurrentLocked() && flusher.SyncedCount() < appliedCount {

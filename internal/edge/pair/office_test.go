@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,6 +90,9 @@ type testMachine struct {
 	isDamaged          bool // Sync fails until it can read from a standby
 	repairFailureCount int  // that many of those reads fail
 	uploadDelay        func(*api.Draft) time.Duration
+	isUploadLost       bool // no bytes reach the hub
+	// lostAcknowledgementCount uploads fail after the hub has stored their bytes.
+	lostAcknowledgementCount int
 }
 
 // testContent adds faults to a simcontent.Store.
@@ -134,11 +138,16 @@ func (c *testContent) StorePayloads(payloads []*api.SegmentWrite) error {
 	return c.Store.StorePayloads(payloads)
 }
 
-func (c *testContent) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+func (c *testContent) UploadPipelined(draft *api.Draft, transfer *content.Transfer, onSent content.SentFunc) (*api.Content, error) {
 	if c.machine.uploadDelay != nil {
 		c.Scheduler.Sleep(c.machine.uploadDelay(draft))
 	}
-	stored, err := c.Store.Upload(draft, transfer)
+	stored, err := c.Store.UploadPipelined(draft, transfer, onSent)
+	if m := c.machine; err == nil && m.lostAcknowledgementCount > 0 {
+		c.Scheduler.Sleep(time.Second)
+		m.lostAcknowledgementCount--
+		return nil, content.ErrUnavailable
+	}
 	if err == nil && transfer.IgnoreStored {
 		c.machine.office.isPackCondemned = false
 	}
@@ -192,12 +201,17 @@ func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*ap
 			c.office.waitForTransfer(page)
 			return page
 		}
-		applied := registrytest.Apply(server.(*memkv.Store), encoded)
-		for deadline := c.office.world.Now() + timeout; applied == nil && c.office.world.Now() < deadline; { // as registry.Server waits
-			c.office.sleep(5 * time.Millisecond)
-			applied = registrytest.Apply(server.(*memkv.Store), encoded)
+		// The hub waits for the packs and for the previous update.
+		isInFlight := func(packID string) bool { return !c.office.universe.HasPack(packID) }
+		for deadline := c.office.world.Now() + timeout; c.office.world.Now() < deadline; c.office.sleep(5 * time.Millisecond) {
+			if slices.ContainsFunc(request.GetRegistry().GetUpdate().GetAwaitedPackIds(), isInFlight) {
+				continue
+			}
+			if applied := registrytest.Apply(server.(*memkv.Store), encoded); applied != nil {
+				return applied
+			}
 		}
-		return applied
+		return (*api.RegistryResponse)(nil)
 	})
 	if err != nil {
 		return nil, err
@@ -346,6 +360,9 @@ func (m *testMachine) start() {
 		Records: m.disk.store, IsSmall: func() bool { return o.isDraftSmall != nil && o.isDraftSmall() },
 		TransferWithHub: func(bool) error {
 			_, err := host.Call(hubName, registryclient.CallTimeout, func(any) any { return nil })
+			if m.isUploadLost {
+				return content.ErrUnavailable
+			}
 			return err
 		},
 		CallPartner: func(serve func(*simcontent.Store) error) error {
@@ -387,7 +404,7 @@ func (m *testMachine) start() {
 // uploadRecords adds the content of each record's draft to contents. It skips drafts whose bytes are lost.
 func (o *testOffice) uploadRecords(store *testContent, records []replica.Record, contents map[string]bool) error {
 	for _, record := range records {
-		stored, err := store.Upload(record.Draft, &content.Transfer{})
+		stored, err := store.UploadPipelined(record.Draft, &content.Transfer{}, nil)
 		if err == nil {
 			contents[string(o.universe.GetBytes(stored))] = true
 		} else if !errors.Is(err, content.ErrCorrupt) {

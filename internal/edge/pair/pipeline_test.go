@@ -28,7 +28,7 @@ func (m *testMachine) runStaggered(count int, task func(index int)) (durations [
 }
 
 func TestConcurrentChangesTakeOneRoundTripWithoutAStandby(t *testing.T) {
-	runPair(t, func(o *testOffice, a, b *testMachine) {
+	runPair(t, func(_ *testOffice, a, b *testMachine) {
 		b.kill()
 		a.waitForMode(replica.ModeWriteThrough)
 		durations := a.runStaggered(40, func(index int) {
@@ -59,5 +59,51 @@ func TestSurvivorHasEverySaveAfterTheLossOfAnUpdateInFlight(t *testing.T) {
 		b.start()
 		b.waitForMode(replica.ModeWriteThrough)
 		b.requireSaves(names...)
+	})
+}
+
+func TestSaveSendsItsRecordBehindItsBytes(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		a.waitForMode(replica.ModeWriteThrough)
+		require.Less(t, o.measure(func() { a.save("x") }), 2*roundTrip)
+	})
+}
+
+// putNamedDraft stores a record whose content is name, without waiting for it.
+func (m *testMachine) putNamedDraft(key, name string, draft *api.Draft, others ...replica.Record) (position uint64) {
+	return m.primaryTerm.Apply(append(others, replica.Record{Key: replica.PrefixSave + key, Value: []byte(name), Draft: draft})...)
+}
+
+func TestRecordWhoseBytesAreLostInFlightReplacesNoSave(t *testing.T) {
+	runPair(t, func(_ *testOffice, a, b *testMachine) {
+		b.kill()
+		a.waitForMode(replica.ModeWriteThrough)
+		a.save("old")
+		a.isUploadLost = true
+		draft := a.content.newDraft("new")
+		require.NoError(t, a.primaryTerm.ReplicateDraft(draft))
+		require.ErrorIs(t, a.primaryTerm.WaitDurable(a.putNamedDraft("old", "new", draft)), replica.ErrNoQuorum)
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("old")
+	})
+}
+
+func TestSaveKeepsItsBytesAtTheHubIfOnlyTheirAcknowledgementIsLost(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.kill()
+		a.waitForMode(replica.ModeWriteThrough)
+		a.lostAcknowledgementCount = 1
+		draft := a.content.newDraft("x")
+		require.NoError(t, a.primaryTerm.ReplicateDraft(draft))
+		require.NoError(t, a.primaryTerm.WaitDurable(a.putNamedDraft("flushed", "x", draft)))
+		o.waitUntil("the failure of the upload", func() bool { return a.lostAcknowledgementCount == 0 })
+		require.NoError(t, a.primaryTerm.WaitDurable(a.putNamedDraft("published", "x", draft, replica.NewDeletion(replica.PrefixSave+"flushed"))))
+		a.crash()
+		b.start()
+		b.waitForMode(replica.ModeWriteThrough)
+		b.requireSaves("x")
 	})
 }

@@ -98,8 +98,8 @@ type PrimaryTerm interface {
 	Apply(records ...Record) (position uint64)
 
 	// ReplicateDraft makes the bytes of a retained draft durable in two places. Call it before applying a record
-	// with a new draft, so that a large save does not delay the batches behind it. The bytes of a small draft
-	// become durable only with its record.
+	// with a new draft, so that a large save does not delay the batches behind it. The bytes of a small draft,
+	// and the last ones that go to the hub, become durable only with its record.
 	ReplicateDraft(draft *api.Draft) error
 	// WaitDurable waits until the batches up to position, with their drafts, are fsynced in two places.
 	// Without a second party it still waits for this machine's disk.

@@ -114,3 +114,21 @@ func TestCallerIsProbedWithoutTheMutex(t *testing.T) {
 		require.Positive(t, probeCount)
 	})
 }
+
+func TestRenameWithoutAStandbyConfirmsItsLeasesOnce(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.restartWith(&laggingPair{office: f.leeds, prefix: replica.PrefixSave})
+		alice := f.leeds.as(1)
+		alice.write("plan.txt", "plan")
+		alice.write("site.txt", "site")
+		f.waitUntilConverged()
+		f.world.Sleep(10 * time.Second)
+		f.leeds.PairState.Mode, alice.caller.IsDryRun = replica.ModeWriteThrough, true
+		require.Zero(t, f.measure(func() { require.ErrorIs(t, alice.tryRename("plan.txt", "site.txt"), filesystem.ErrReady) }))
+		alice.caller.IsDryRun = false
+		duration := f.measure(func() { alice.rename("plan.txt", "site.txt") })
+		require.GreaterOrEqual(t, duration, roundTrip)
+		require.Less(t, duration, 2*roundTrip)
+	})
+}

@@ -24,7 +24,7 @@ func (c *Client) PutPack(ctx context.Context, packID string, chunks []*api.Encod
 	message, err := wire.MarshalChunks(chunks)
 	defer bufferpool.Put(message)
 	if err == nil {
-		err = c.runTransfer(ctx, c.uploads.addFlow(getPriority), &upload{packID: packID, message: message})
+		err = c.runTransfer(ctx, c.uploads.addFlow(getPriority), &upload{packID: packID, message: message, onSent: func() { packstore.RunSendHook(ctx) }})
 	}
 	if err != nil {
 		return fmt.Errorf("upload pack %s: %w", packID, err)
@@ -35,6 +35,7 @@ func (c *Client) PutPack(ctx context.Context, packID string, chunks []*api.Encod
 type upload struct {
 	packID  string
 	message []byte // an encoded ChunkList
+	onSent  func()
 }
 
 func (u *upload) getSize() int { return len(u.message) }
@@ -51,7 +52,9 @@ func (u *upload) runAttempt(a *attempt) error {
 				if err := stream.Send(request); err != nil {
 					return err
 				}
-				sentBytes += len(request.Frame)
+				if sentBytes += len(request.Frame); sentBytes == len(u.message) {
+					u.onSent()
+				}
 			}
 			return nil
 		},

@@ -27,6 +27,7 @@ func (s *simulation) newHubNode(name string) *hubNode {
 		node, err := hub.NewNode(hub.Config{
 			Node: name, Nodes: names, ShardCount: s.scenario.ShardCount, LeaseTerm: s.scenario.LeaseTerm, FeedBytes: s.scenario.FeedBytes, Scheduler: h.process,
 			Store:         fingerprintedStore{h.disk.store, h.disk.fingerprint},
+			HasPack:       func(packID string) (bool, error) { return s.universe.HasPack(packID), nil },
 			Objects:       s.objects,
 			RaftTransport: hubTransport{h.host}, Forwarder: hubTransport{h.host}, Logger: s.newLogger(name),
 		})

@@ -33,6 +33,7 @@ type packer struct {
 	limiter     *limiter.Limiter
 	workerSlots chan struct{} // one value for each chunk that is being cut, hashed and encoded
 	sentBytes   atomic.Uint64
+	storeTime   storeTime
 
 	mutex    sync.Mutex // also guards every pack until it is sealed, and its waiters afterwards
 	inFlight map[chunk.Hash]packedChunk
@@ -55,6 +56,12 @@ type pack struct {
 	isSealed bool
 	priority sharedPriority
 	waiters  []*submission
+	progress *packProgress
+}
+
+func newPack(isShared bool) *pack {
+	id := randomid.Generate()
+	return &pack{id: id, isShared: isShared, progress: newPackProgress(id)}
 }
 
 // submission adds the chunks of one step. It holds packer.mutex from begin to end.
@@ -64,8 +71,9 @@ type submission struct {
 	ignoreStored bool
 	usesShared   bool
 	target       *pack
-	size         uint64 // uncompressed bytes added
-	pendingCount int    // packs that it waits for
+	size         uint64          // uncompressed bytes added
+	packs        []*packProgress // that it depends on
+	pendingCount int             // packs that it waits for
 	err          error
 	onDone       func(error)
 }
@@ -139,11 +147,11 @@ func (s *submission) getTarget() *pack {
 	shared := &p.shared[s.getPriority().Class]
 	switch {
 	case !s.usesShared:
-		s.target = &pack{id: randomid.Generate()}
+		s.target = newPack(false)
 	case *shared != nil && !(*shared).isSealed:
 		s.target = *shared
 	default:
-		target, lingerTime := &pack{id: randomid.Generate(), isShared: true}, min(time.Duration(p.sharedCount)*time.Millisecond, maxLingerTime)
+		target, lingerTime := newPack(true), min(time.Duration(p.sharedCount)*time.Millisecond, maxLingerTime)
 		s.target, *shared = target, target
 		p.sharedCount++
 		p.config.Tasks.Go(func() {
@@ -160,6 +168,7 @@ func (s *submission) dependOn(target *pack) {
 	if len(target.waiters) == 0 || target.waiters[len(target.waiters)-1] != s {
 		target.waiters = append(target.waiters, s)
 		target.priority.add(s.getPriority)
+		s.packs = append(s.packs, target.progress)
 		s.pendingCount++
 	}
 }
@@ -190,15 +199,16 @@ func (p *packer) send(sealed *pack) error {
 	for index, next := range sealed.chunks {
 		chunks[index] = next.encoded
 	}
-	err := p.config.Packs.PutPack(p.config.Tasks.Context(), sealed.id, chunks, sealed.priority.get)
+	ctx := packstore.WithSendHook(p.config.Tasks.Context(), sealed.progress.markSent)
+	err := p.config.Packs.PutPack(ctx, sealed.id, chunks, sealed.priority.get)
 	if errors.Is(err, packstore.ErrNotFound) { // the hub lacks the base of a delta
 		chunks = slices.Clone(chunks)
 		for index, next := range sealed.chunks {
 			chunks[index] = chunk.Encode(next.hash, next.data)
 		}
-		err = p.config.Packs.PutPack(p.config.Tasks.Context(), sealed.id, chunks, sealed.priority.get)
+		err = p.config.Packs.PutPack(ctx, sealed.id, chunks, sealed.priority.get)
 	}
-	if err != nil {
+	if p.storeTime.addSample(sealed.progress, p.config.EstimateLink().RoundTrip, err); err != nil {
 		return fmt.Errorf("%w: put pack %s of %d bytes: %w", content.ErrUnavailable, sealed.id, sealed.size, err)
 	}
 	for _, next := range sealed.chunks {
@@ -209,6 +219,7 @@ func (p *packer) send(sealed *pack) error {
 }
 
 func (p *packer) finish(sealed *pack, err error) {
+	defer close(sealed.progress.finished)
 	var done []*submission
 	p.mutex.Lock()
 	for _, next := range sealed.chunks {

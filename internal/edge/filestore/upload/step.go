@@ -32,7 +32,8 @@ var (
 type step struct {
 	changedBytes uint64
 	partial      *api.Content // the manifest up to the end of the step, or nil
-	isDurable    bool         // guarded by upload.mutex
+	packs        []*packProgress
+	isDurable    bool // guarded by upload.mutex
 }
 
 // stepChunk is a reference in the making. After prepare, ref or encoded is set unless the chunk was in flight.
@@ -89,7 +90,7 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	} else if listed := u.shortcuts.listNewChunks(); len(listed) > len(earlierChunks) {
 		newChunks.Add(u.lineageID, listed)
 	}
-	u.chunkedBytes += current.changedBytes
+	u.chunkedBytes, current.packs = u.chunkedBytes+current.changedBytes, submission.packs
 	granted.Shrink(max(submission.size, minStepCost))
 	u.mutex.Lock()
 	u.unfinished = append(u.unfinished, current)

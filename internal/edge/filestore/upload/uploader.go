@@ -51,8 +51,8 @@ func New(config Config) (*Uploader, error) {
 	return &Uploader{config: config, packer: newPacker(config), newChunks: newChunks}, nil
 }
 
-// UploadDraft blocks, and returns the manifest of a retained draft that is not empty.
-func (u *Uploader) UploadDraft(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+// UploadDraft blocks, and returns the manifest of a retained draft that is not empty. onSent may be nil.
+func (u *Uploader) UploadDraft(draft *api.Draft, transfer *content.Transfer, onSent content.SentFunc) (*api.Content, error) {
 	defer u.config.Checkpoints.Watch(draft.LineageId, transfer)()
 	extents, _, err := extent.ReadLog(draft.ExtentLog, u.config.Reader.ReadSegment)
 	if err != nil {
@@ -63,6 +63,7 @@ func (u *Uploader) UploadDraft(draft *api.Draft, transfer *content.Transfer) (*a
 	defer running.isFinished.Store(true)
 	root, err := running.submit()
 	if err == nil {
+		running.reportSent(root, onSent)
 		err = running.waitUntilDurable()
 	}
 	if err != nil {

@@ -26,7 +26,10 @@ type Entry struct {
 	isUploading        bool
 	uploaded           *api.Draft
 	uploadFailureCount int
-	ignoresStored      bool // the next upload reuses no pack
+	ignoresStored      bool       // the next upload reuses no pack
+	sent               *api.Draft // the result of the upload in progress, once only sentPackIDs are in flight
+	sentPackIDs        []string
+	wasSent            bool // sent has been set
 }
 
 // Draft returns the same address for the life of the Entry. It needs no mutex.

@@ -29,8 +29,7 @@ const (
 // Content holds the bytes of drafts.
 type Content interface {
 	content.Staging
-	// Upload is that of content.Store.
-	Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error)
+	content.PipelinedUploader
 }
 
 // Table has an Entry for each draft that a record or a task refers to.

@@ -111,9 +111,10 @@ func (p *pendingKeys) uploadBacklog() {
 }
 
 // takeChanges returns the changed records in the hub's form, and about backlogBytes of the backlog's.
-func (p *pendingKeys) takeChanges(backlogBytes int) []*api.PairRecord {
+// The hub needs awaitedPackIDs before any of them.
+func (p *pendingKeys) takeChanges(backlogBytes int) (records []*api.PairRecord, awaitedPackIDs []string) {
 	p.takeCount++
-	var records, deletions []*api.PairRecord
+	var deletions []*api.PairRecord
 	takeRecord := func(key string) (byteCount int) {
 		delete(p.backlogKeys, key)
 		record := p.records.ReadRecord(key)
@@ -122,7 +123,9 @@ func (p *pendingKeys) takeChanges(backlogBytes int) []*api.PairRecord {
 			return 0
 		}
 		if held := p.records.GetEntry(key); held != nil {
-			if record.Draft = held.Uploaded(); record.Draft == nil {
+			var packIDs []string
+			record.Draft, packIDs = held.GetHubDraft()
+			if awaitedPackIDs = append(awaitedPackIDs, packIDs...); record.Draft == nil {
 				digest := held.Digest()
 				record.IsDraftMissing, record.DraftDigest, p.backlogKeys[key] = true, digest[:], struct{}{}
 				p.backlogQueue = append(p.backlogQueue, key)
@@ -141,7 +144,7 @@ func (p *pendingKeys) takeChanges(backlogBytes int) []*api.PairRecord {
 		}
 	}
 	// Deletions go last, so that a partial transfer never removes a save without its successor.
-	return append(records, deletions...)
+	return append(records, deletions...), slices.Compact(slices.Sorted(slices.Values(awaitedPackIDs)))
 }
 
 // returnChanges has records, which the hub has not accepted, taken again.

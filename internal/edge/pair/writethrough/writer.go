@@ -165,7 +165,7 @@ func (w *Writer) setWorking(isWorking bool) {
 func (w *Writer) sendChanges() {
 	state, head := w.config.Store.State(), w.config.Store.Head()
 	history, delta := state.GetHistory(), &w.pending.delta
-	records := w.pending.takeChanges(w.window.maxBytes/2 - w.window.byteCount)
+	records, awaitedPackIDs := w.pending.takeChanges(w.window.maxBytes/2 - w.window.byteCount)
 	if len(records) > 0 {
 		w.storedHistory = nil
 	}
@@ -177,6 +177,7 @@ func (w *Writer) sendChanges() {
 		if !isLast {
 			update, completed = w.newUpdate(w.sentPosition, nil, false), nil
 		}
+		update.AwaitedPackIds, awaitedPackIDs = awaitedPackIDs, nil
 		update.Records = slices.Concat(page, delta.listRecords(page, head, completed))
 		if !w.startUpdate(&sentUpdate{update: update, page: page, completesBatch: isLast, takeCount: w.pending.takeCount}) {
 			w.pending.returnChanges(records)

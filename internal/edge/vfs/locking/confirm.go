@@ -2,18 +2,20 @@ package locking
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/editsession"
+	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/replica"
 )
 
 // confirmLease blocks until a second party agrees that the lease is valid, and the path still leads to the name.
 func (l *Locker) confirmLease(op *call.Operation, name *call.Name, isGranted bool) error {
-	if !isGranted {
-		shard := l.hub.GetShard(name.Key.DirectoryID)
+	shard := l.hub.GetShard(name.Key.DirectoryID)
+	if name.IsGranted = isGranted; !isGranted && !l.defersToChange(op) && !l.hasGrantInShard(op, shard) {
 		standby, term := shard.GetStandbyTerm()
 		if err := l.confirmAtStandby(op, name, standby, term); err != nil {
 			name.IsTermUnconfirmed = true
@@ -25,7 +27,7 @@ func (l *Locker) confirmLease(op *call.Operation, name *call.Name, isGranted boo
 		}
 	}
 	// No directory moves above an unexpired lease unless its holder has acknowledged the announcement.
-	movableUntil := l.hub.GetShard(name.Key.DirectoryID).RevivalTime()
+	movableUntil := shard.RevivalTime()
 	if isGranted {
 		movableUntil = l.monitor.Now()
 	}
@@ -36,6 +38,17 @@ func (l *Locker) confirmLease(op *call.Operation, name *call.Name, isGranted boo
 		return err
 	}
 	return l.resolver.verifyPath(op, name.Directory, movableUntil)
+}
+
+// defersToChange reports a dry run in which a confirmation would cost a WAN round trip. The change that follows repeats it anyway.
+func (l *Locker) defersToChange(op *call.Operation) bool {
+	return op.IsDryRun && op.IsDeletionPending == nil && l.primaryTerm.State().Mode == replica.ModeWriteThrough
+}
+
+// hasGrantInShard reports that there is no standby, and that the hub has confirmed the term of shard by a grant during op.
+func (l *Locker) hasGrantInShard(op *call.Operation, shard *hubsession.Shard) bool {
+	return slices.ContainsFunc(op.Names, func(other *call.Name) bool { return other.IsGranted && l.hub.GetShard(other.Key.DirectoryID) == shard }) &&
+		l.primaryTerm.State().Mode == replica.ModeWriteThrough
 }
 
 // confirmEpoch may block. An operation that needs no lease still needs a second party.
@@ -56,6 +69,9 @@ func (l *Locker) storeOpening(op *call.Operation, name *call.Name) *edits.Openin
 	if name.Intent != call.IntentOpen || name.Role != editsession.Document {
 		return nil
 	}
+	if l.defersToChange(op) {
+		return nil
+	}
 	if stored := l.edits.FindOpening(op, name); stored != nil {
 		return stored
 	}
@@ -66,7 +82,7 @@ func (l *Locker) storeOpening(op *call.Operation, name *call.Name) *edits.Openin
 // confirmAtStandby blocks on replica.PrimaryTerm.Confirm, which carries the edit session of a write-open.
 func (l *Locker) confirmAtStandby(op *call.Operation, name *call.Name, renewal replica.ClockReading, term time.Duration) error {
 	stored := l.storeOpening(op, name)
-	if stored != nil && l.tree.GetView(name.Key).Inode != nil {
+	if stored != nil && (l.tree.GetView(name.Key).Inode != nil || l.primaryTerm.State().Mode == replica.ModeWriteThrough) {
 		l.primaryTerm.StartSync(stored.Position()) // it overlaps the confirmation
 	}
 	err := l.monitor.RunUnlocked(func() error { return l.primaryTerm.Confirm(renewal, term) })

@@ -80,7 +80,7 @@ func (s *Saver) changeRange(writer *opens.Handle, offset int64, length int, ends
 	if count > 0 && err == nil && endsRequest {
 		err = s.checkpointChange(writer)
 	}
-	if err == nil {
+	if err == nil && endsRequest {
 		err = s.waitForMarker(writer, markerPosition)
 	}
 	// A database handles a failed write to its journal, whose earlier records are committed transactions.

@@ -53,7 +53,7 @@ func (s *Store) fetchDraft(draft *api.Draft) error {
 		}
 		s.disk.isCached[chunk.GetPackId()] = true
 	}
-	return nil
+	return s.checkStored(draft.GetBase())
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {

@@ -23,6 +23,17 @@ var ErrMissing = fmt.Errorf("%w: staged bytes are missing", content.ErrCorrupt)
 // Universe holds the bytes of every segment of one simulation, wherever they are.
 type Universe struct {
 	segments [][]byte
+	isStored map[string]bool // by segment: an upload has succeeded
+}
+
+// HasPack reports whether the object store has a pack.
+func (u *Universe) HasPack(packID string) bool { return u.isStored[packID] }
+
+func (u *Universe) storePack(packID string) {
+	if u.isStored == nil {
+		u.isStored = map[string]bool{}
+	}
+	u.isStored[packID] = true
 }
 
 // GetBytes returns committed content.
@@ -214,13 +225,22 @@ func (s *Store) Replicate(draft *api.Draft) error {
 }
 
 // Upload implements content.Store.
-func (s *Store) Upload(draft *api.Draft, _ *content.Transfer) (*api.Content, error) {
+func (s *Store) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	return s.UploadPipelined(draft, transfer, nil)
+}
+
+// UploadPipelined implements content.PipelinedUploader.
+func (s *Store) UploadPipelined(draft *api.Draft, _ *content.Transfer, onSent content.SentFunc) (*api.Content, error) {
 	id := getSegmentID(draft)
 	if id == "" {
 		if draft.GetBase() == nil {
 			return &api.Content{}, nil
 		}
-		return draft.GetBase(), nil
+		return draft.GetBase(), s.checkStored(draft.GetBase())
+	}
+	root := &api.Content{Size: draft.GetSize(), Chunks: []*api.ChunkRef{{Hash: fmt.Appendf(nil, "%032s", id), Length: draft.GetSize(), PackId: id}}}
+	if onSent != nil && s.checkPresent(id) == nil {
+		onSent(root, []string{id})
 	}
 	if err := s.TransferWithHub(true); err != nil {
 		return nil, err
@@ -229,8 +249,18 @@ func (s *Store) Upload(draft *api.Draft, _ *content.Transfer) (*api.Content, err
 		return nil, err
 	}
 	s.disk.isCached[id] = true
-	chunk := &api.ChunkRef{Hash: fmt.Appendf(nil, "%032s", id), Length: draft.GetSize(), PackId: id}
-	return &api.Content{Size: draft.GetSize(), Chunks: []*api.ChunkRef{chunk}}, nil
+	s.universe.storePack(id)
+	return root, nil
+}
+
+// checkStored fails for a manifest whose upload has never succeeded.
+func (s *Store) checkStored(root *api.Content) error {
+	for _, chunk := range root.GetChunks() {
+		if !s.universe.HasPack(chunk.GetPackId()) {
+			return fmt.Errorf("%w: pack %s", ErrMissing, chunk.GetPackId())
+		}
+	}
+	return nil
 }
 
 // Prefetch implements content.Store. Reads fetch on demand instead.
