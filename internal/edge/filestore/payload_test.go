@@ -146,3 +146,17 @@ func TestStandbyRefusesPayloadThatIsDamagedOrDoesNotFit(t *testing.T) {
 	require.ErrorIs(t, standby.StorePayloads(must(primary.ReadPayloads(draft))), content.ErrNoSpace)
 	require.False(t, standby.Log(draft))
 }
+
+func TestPayloadIsLoggedWithoutItsPadding(t *testing.T) {
+	t.Parallel()
+	for _, data := range [][]byte{{1}, make([]byte, 5000), generateBytes(1, 4091), generateBytes(2, 4092), generateBytes(3, 4096)} {
+		primary, standby := newLoggingPair(t, newFakeHub())
+		draft := stageBytes(t, primary, data)
+		require.True(t, saveDraft(t, primary, standby, draft))
+		for _, m := range []*machine{primary, standby} {
+			require.LessOrEqual(t, len(m.getPayload(draft)), len(data)+8)
+			m.losePower(t, draft)
+			requireDraft(t, m, draft, data)
+		}
+	}
+}

@@ -159,6 +159,8 @@ def check_power_losses(cluster):
         print(directory, {os.path.basename(writer.path): (writer.write_count, has_continued) for writer, has_continued in outcomes[directory]}, len(files))
         for writer, has_continued in outcomes[directory]:
             violations += writer.list_violations(files, fault != "both" or IS_CONTROL, has_continued)
+            is_reported = any(writer.path in line for node in ("office0-a", "office0-b") for line in cluster.search_log(node, "may lack the last unflushed"))
+            violations += [f"{writer.path}: no filer has logged the loss"] * (not is_reported and bool(writer.list_violations(files, True, has_continued)))
             must_continue = writer.is_append and fault in ("primary", "standby-then-primary", "survivor") and not IS_CONTROL
             violations += [f"{writer.path}: the client cannot continue its appends"] * (must_continue and not has_continued)
     return violations

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"leasefs/api"
@@ -13,6 +14,8 @@ import (
 // fsync as the record that needs it. Later blocks are in the segment's file, at their usual offsets.
 const (
 	maxPayloadBlockCount = 64
+	// maxTrimmedBlockCount bounds the payloads whose padding is worth a copy to remove.
+	maxTrimmedBlockCount = 8
 	// maxPayloadSegmentCount bounds the segments of a draft that is logged.
 	maxPayloadSegmentCount = 4
 	// maxBufferedCount bounds the segments that keep more than flushThreshold in memory to become payloads.
@@ -20,6 +23,26 @@ const (
 )
 
 func (s *Segment) formatPayloadKey() string { return kv.PayloadPrefix + s.id }
+
+// removePadding returns the stored form of payload. In a short one, the zeros before the last checksum are left out.
+func removePadding(payload []byte) []byte {
+	if len(payload) == 0 || len(payload) > maxTrimmedBlockCount*BlockSize {
+		return payload
+	}
+	start := len(payload) - BlockSize
+	usedBytes := len(bytes.TrimRight(payload[start:][:PayloadSize], "\x00"))
+	return slices.Concat(payload[:start+usedBytes], payload[start+PayloadSize:])
+}
+
+// restorePadding reverses removePadding.
+func restorePadding(stored []byte) []byte {
+	lastBytes := len(stored) % BlockSize
+	if lastBytes < crc32.Size {
+		return stored
+	}
+	checksumOffset := len(stored) - crc32.Size
+	return slices.Concat(stored[:checksumOffset], make([]byte, BlockSize-lastBytes), stored[checksumOffset:])
+}
 
 // listPayloads finds the segments that an earlier process logged.
 func (s *Store) listPayloads() {
@@ -36,14 +59,15 @@ func (s *Segment) readPayload() []byte {
 	if !s.getState().hasPayload {
 		return nil
 	}
-	payload, _ := s.store.config.Log.Get(s.formatPayloadKey())
+	stored, _ := s.store.config.Log.Get(s.formatPayloadKey())
+	payload := restorePadding(stored)
 	s.updateState(func() { s.state.loggedCount = max(s.state.loggedCount, uint64(len(payload)/BlockSize)) })
 	return payload
 }
 
 // writePayload requires writeMutex. It calls update under mutex, before the blocks count as written.
 func (s *Segment) writePayload(payload []byte, update func()) {
-	s.store.config.Log.Apply([]kv.Write{{Key: s.formatPayloadKey(), Value: payload}})
+	s.store.config.Log.Apply([]kv.Write{{Key: s.formatPayloadKey(), Value: removePadding(payload)}})
 	s.updateState(func() {
 		update()
 		s.state.hasPayload, s.state.loggedCount = true, uint64(len(payload)/BlockSize)

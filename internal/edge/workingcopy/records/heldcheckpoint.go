@@ -2,6 +2,7 @@ package records
 
 import (
 	"leasefs/api"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/workingcopy"
@@ -72,8 +73,12 @@ func (f *Flushes) reportLostHolds() {
 	var deletions []replica.Record
 	replica.ScanPrefix(f.primaryTerm, replica.PrefixHoldGuard, func(stored replica.Record) {
 		guard := replica.Decode[api.WriteMarker](stored)
+		path := guard.GetKey().GetName()
+		if session := f.edits.GetSession(namespace.DecodeKey(guard.GetKey())); session != nil {
+			path = session.Path()
+		}
 		f.config.Logger.Warn("this filer may lack the last unflushed writes of an SMB client; if the other filer has them, they become a conflict copy",
-			"name", guard.GetKey().GetName(), "directory_id", guard.GetKey().GetDirectoryId(), "uid", guard.GetUser().GetUid())
+			"path", path, "uid", guard.GetUser().GetUid())
 		deletions = append(deletions, replica.NewDeletion(stored.Key))
 	})
 	if len(deletions) > 0 {

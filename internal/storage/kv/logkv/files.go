@@ -12,8 +12,9 @@ import (
 
 const (
 	defaultFileBytes = 8 << 20
-	fillBytes        = 64 << 10
-	maxSpareCount    = 4
+	// fillBytes is the size of the folios of a file, and the kernel counts a whole folio as written for each entry.
+	fillBytes     = pageBytes
+	maxSpareCount = 4
 	// The full files may take twice the size of their payloads plus maxSurplusFileCount files before one is compacted.
 	maxSurplusFileCount = 8
 	// moveBatchLength bounds the time for which compaction delays a save.
