@@ -2196,7 +2196,11 @@ type AcquireRequest struct {
 	SharedLockFileId string `protobuf:"bytes,120,opt,name=shared_lock_file_id,json=sharedLockFileId,proto3" json:"shared_lock_file_id,omitempty"`
 	// With an empty name: only optional_names are asked for, and the directory lease if directory_lease is set. If wait is not 0,
 	// their holders first get idle recalls, or with recalls_directory those of all names there. The response is never pending or BUSY.
-	IsAhead       bool `protobuf:"varint,140,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	IsAhead bool `protobuf:"varint,140,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	// The request for the directory lease of a shared set's members, which the hub node sends once key is granted. No log entry has it.
+	Then *AcquireRequest `protobuf:"bytes,170,opt,name=then,proto3" json:"then,omitempty"`
+	// Of such a request: the directory lease is revoked from an expired session, and the response has entries.
+	IsForSet      bool `protobuf:"varint,171,opt,name=is_for_set,json=isForSet,proto3" json:"is_for_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2308,6 +2312,20 @@ func (x *AcquireRequest) GetIsAhead() bool {
 	return false
 }
 
+func (x *AcquireRequest) GetThen() *AcquireRequest {
+	if x != nil {
+		return x.Then
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetIsForSet() bool {
+	if x != nil {
+		return x.IsForSet
+	}
+	return false
+}
+
 type AcquireResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Grants     []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"` // empty if pending, or if a directory lease alone was asked for and is taken
@@ -2315,8 +2333,9 @@ type AcquireResponse struct {
 	Progress   *RecallProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	HasEntries bool                   `protobuf:"varint,50,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"` // a directory lease alone was asked for, and the directory is not empty
 	// The changes in the directory between feed_cursor and the grant of a name. If they are too many, the grants have a feed_position.
-	Entries            []*Entry `protobuf:"bytes,30,rep,name=entries,proto3" json:"entries,omitempty"`
-	IsDirectoryRemoved bool     `protobuf:"varint,60,opt,name=is_directory_removed,json=isDirectoryRemoved,proto3" json:"is_directory_removed,omitempty"` // the commit of a granted name would restore its directory
+	Entries            []*Entry         `protobuf:"bytes,30,rep,name=entries,proto3" json:"entries,omitempty"`
+	IsDirectoryRemoved bool             `protobuf:"varint,60,opt,name=is_directory_removed,json=isDirectoryRemoved,proto3" json:"is_directory_removed,omitempty"` // the commit of a granted name would restore its directory
+	Then               *AcquireResponse `protobuf:"bytes,170,opt,name=then,proto3" json:"then,omitempty"`                                                         // unset if that request has failed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2391,6 +2410,13 @@ func (x *AcquireResponse) GetIsDirectoryRemoved() bool {
 		return x.IsDirectoryRemoved
 	}
 	return false
+}
+
+func (x *AcquireResponse) GetThen() *AcquireResponse {
+	if x != nil {
+		return x.Then
+	}
+	return nil
 }
 
 // Grant is a lease on one name, or a directory lease.
@@ -6613,7 +6639,7 @@ const file_hub_proto_rawDesc = "" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12#\n" +
-	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\x97\x03\n" +
+	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xe4\x03\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -6628,7 +6654,10 @@ const file_hub_proto_rawDesc = "" +
 	"\x0eis_speculative\x18_ \x01(\bR\risSpeculative\x12+\n" +
 	"\x11recalls_directory\x18n \x01(\bR\x10recallsDirectory\x12-\n" +
 	"\x13shared_lock_file_id\x18x \x01(\tR\x10sharedLockFileId\x12\x1a\n" +
-	"\bis_ahead\x18\x8c\x01 \x01(\bR\aisAhead\"\x85\x02\n" +
+	"\bis_ahead\x18\x8c\x01 \x01(\bR\aisAhead\x12,\n" +
+	"\x04then\x18\xaa\x01 \x01(\v2\x17.leasefs.AcquireRequestR\x04then\x12\x1d\n" +
+	"\n" +
+	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\"\xb4\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x123\n" +
@@ -6636,7 +6665,8 @@ const file_hub_proto_rawDesc = "" +
 	"\vhas_entries\x182 \x01(\bR\n" +
 	"hasEntries\x12(\n" +
 	"\aentries\x18\x1e \x03(\v2\x0e.leasefs.EntryR\aentries\x120\n" +
-	"\x14is_directory_removed\x18< \x01(\bR\x12isDirectoryRemoved\"\x81\x02\n" +
+	"\x14is_directory_removed\x18< \x01(\bR\x12isDirectoryRemoved\x12-\n" +
+	"\x04then\x18\xaa\x01 \x01(\v2\x18.leasefs.AcquireResponseR\x04then\"\x81\x02\n" +
 	"\x05Grant\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12$\n" +
@@ -7181,101 +7211,103 @@ var file_hub_proto_depIdxs = []int32{
 	10,  // 67: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
 	77,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
 	83,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
-	24,  // 70: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	31,  // 71: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	84,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	77,  // 73: leasefs.Grant.key:type_name -> leasefs.Key
-	84,  // 74: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 75: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	77,  // 76: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	15,  // 77: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	29,  // 78: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	77,  // 79: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
-	15,  // 80: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
-	15,  // 81: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 82: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 83: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 84: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	85,  // 85: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	42,  // 86: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	41,  // 87: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	37,  // 88: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	36,  // 89: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	42,  // 90: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
-	33,  // 91: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
-	15,  // 92: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
-	15,  // 93: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
-	86,  // 94: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	40,  // 95: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	84,  // 96: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	39,  // 97: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	38,  // 98: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	73,  // 99: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	84,  // 100: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	83,  // 101: leasefs.DocumentTree.user:type_name -> leasefs.User
-	77,  // 102: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	77,  // 103: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	77,  // 104: leasefs.Mutation.key:type_name -> leasefs.Key
-	86,  // 105: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	83,  // 106: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 107: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	46,  // 108: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	45,  // 109: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	77,  // 110: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	87,  // 111: leasefs.Mutation.moves:type_name -> leasefs.Move
-	44,  // 112: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	43,  // 113: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	86,  // 114: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	77,  // 115: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	77,  // 116: leasefs.SharedSet.key:type_name -> leasefs.Key
-	86,  // 117: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	84,  // 118: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	84,  // 119: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	49,  // 120: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	77,  // 121: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 122: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	84,  // 123: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	53,  // 124: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	84,  // 125: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	77,  // 126: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	84,  // 127: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	77,  // 128: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	77,  // 129: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	58,  // 130: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	77,  // 131: leasefs.ListPage.start:type_name -> leasefs.Key
-	84,  // 132: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 133: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	83,  // 134: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 135: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 136: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 137: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	83,  // 138: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 139: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	84,  // 140: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	77,  // 141: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	84,  // 142: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	77,  // 143: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	88,  // 144: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	66,  // 145: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	77,  // 146: leasefs.Lock.key:type_name -> leasefs.Key
-	83,  // 147: leasefs.Lock.user:type_name -> leasefs.User
-	83,  // 148: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 149: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	88,  // 150: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	69,  // 151: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	77,  // 152: leasefs.Conflict.original:type_name -> leasefs.Key
-	77,  // 153: leasefs.Conflict.copy:type_name -> leasefs.Key
-	83,  // 154: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 155: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	84,  // 156: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	84,  // 157: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	84,  // 158: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	85,  // 159: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	160, // [160:160] is the sub-list for method output_type
-	160, // [160:160] is the sub-list for method input_type
-	160, // [160:160] is the sub-list for extension type_name
-	160, // [160:160] is the sub-list for extension extendee
-	0,   // [0:160] is the sub-list for field type_name
+	22,  // 70: leasefs.AcquireRequest.then:type_name -> leasefs.AcquireRequest
+	24,  // 71: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
+	31,  // 72: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
+	84,  // 73: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	23,  // 74: leasefs.AcquireResponse.then:type_name -> leasefs.AcquireResponse
+	77,  // 75: leasefs.Grant.key:type_name -> leasefs.Key
+	84,  // 76: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 77: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	77,  // 78: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	15,  // 79: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	29,  // 80: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	77,  // 81: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	15,  // 82: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
+	15,  // 83: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 84: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 85: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	31,  // 86: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	85,  // 87: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	42,  // 88: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	41,  // 89: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	37,  // 90: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	36,  // 91: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	42,  // 92: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	33,  // 93: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
+	15,  // 94: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
+	15,  // 95: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
+	86,  // 96: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	40,  // 97: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	84,  // 98: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	39,  // 99: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	38,  // 100: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	73,  // 101: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	84,  // 102: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	83,  // 103: leasefs.DocumentTree.user:type_name -> leasefs.User
+	77,  // 104: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	77,  // 105: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	77,  // 106: leasefs.Mutation.key:type_name -> leasefs.Key
+	86,  // 107: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	83,  // 108: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 109: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	46,  // 110: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	45,  // 111: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	77,  // 112: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	87,  // 113: leasefs.Mutation.moves:type_name -> leasefs.Move
+	44,  // 114: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	43,  // 115: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	86,  // 116: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	77,  // 117: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	77,  // 118: leasefs.SharedSet.key:type_name -> leasefs.Key
+	86,  // 119: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	84,  // 120: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	84,  // 121: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	49,  // 122: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	77,  // 123: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 124: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	84,  // 125: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	53,  // 126: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	84,  // 127: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	77,  // 128: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	84,  // 129: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	77,  // 130: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	77,  // 131: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	58,  // 132: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	77,  // 133: leasefs.ListPage.start:type_name -> leasefs.Key
+	84,  // 134: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 135: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	83,  // 136: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 137: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 138: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 139: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	83,  // 140: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 141: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	84,  // 142: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	77,  // 143: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	84,  // 144: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	77,  // 145: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	88,  // 146: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	66,  // 147: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	77,  // 148: leasefs.Lock.key:type_name -> leasefs.Key
+	83,  // 149: leasefs.Lock.user:type_name -> leasefs.User
+	83,  // 150: leasefs.Lock.waiters:type_name -> leasefs.User
+	31,  // 151: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	88,  // 152: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	69,  // 153: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	77,  // 154: leasefs.Conflict.original:type_name -> leasefs.Key
+	77,  // 155: leasefs.Conflict.copy:type_name -> leasefs.Key
+	83,  // 156: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 157: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	84,  // 158: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	84,  // 159: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	84,  // 160: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	85,  // 161: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	162, // [162:162] is the sub-list for method output_type
+	162, // [162:162] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

@@ -61,6 +61,9 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 	case *api.HubRequest_Reclaim:
 		group = body.Reclaim.Shard
 	case *api.HubRequest_Acquire:
+		if body.Acquire.Then != nil {
+			return n.acquireChained(requester, request)
+		}
 		group, timeout = n.selectShard(body.Acquire.Key.DirectoryId), timeout+time.Duration(body.Acquire.Wait)
 	case *api.HubRequest_Release:
 		group = n.selectShard(body.Release.Leases[0].Key.DirectoryId)

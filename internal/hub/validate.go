@@ -75,7 +75,9 @@ func listUsers(request *api.HubRequest) (users []**api.User) {
 			}
 		}
 	case *api.HubRequest_Acquire:
-		users = append(users, &body.Acquire.User)
+		if users = append(users, &body.Acquire.User); body.Acquire.Then != nil {
+			users = append(users, &body.Acquire.Then.User)
+		}
 	case *api.HubRequest_AnswerRecall:
 		if refusal := body.AnswerRecall.Refusal; refusal != nil {
 			users = append(users, &refusal.User)
@@ -172,6 +174,11 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 	case *api.HubRequest_Heartbeat:
 		v.checkHeartbeat(body.Heartbeat)
 	case *api.HubRequest_Acquire:
+		if then := body.Acquire.Then; then != nil {
+			v.checkKey(then.Key)
+			v.require(then.Key.GetName() == "" && then.Then == nil && then.SharedLockFileId == "" && then.OptionalNames == nil && then.Wait == 0,
+				"then asks for more than a directory lease")
+		}
 		v.checkKey(body.Acquire.Key)
 		v.checkWait(body.Acquire.Wait)
 		v.checkOptionalID("shared_lock_file_id", body.Acquire.SharedLockFileId)

@@ -98,11 +98,16 @@ func AcquireIfFree(table Table, key namespace.Key, holder Holder, user *api.User
 
 // Acquire is AcquireIfFree after revoking key, and nothing else, from an expired session.
 func Acquire(table Table, key namespace.Key, holder Holder, user *api.User) (fence uint64, granted bool) {
+	RevokeIfExpired(table, key, holder)
+	return AcquireIfFree(table, key, holder, user)
+}
+
+// RevokeIfExpired takes key from an expired session other than holder.
+func RevokeIfExpired(table Table, key namespace.Key, holder Holder) {
 	if lease, found := Find(table, key); found && lease.Holder != holder && table.IsExpired(lease.Holder) {
 		Release(table, key, lease.Holder, lease.Fence, nil)
 		table.AddRevocation(key, lease)
 	}
-	return AcquireIfFree(table, key, holder, user)
 }
 
 // Keep turns those of names that the directory lease on key covers into name leases.

@@ -155,6 +155,14 @@ func (t *Table) IsHeld(ref Ref) bool { return t.GetFence(ref.Key) == ref.Fence }
 // IsExcluded reports whether the directory lease leaves out key.
 func (t *Table) IsExcluded(key namespace.Key) bool { return t.exclusions[key.DirectoryID][key.Name] }
 
+// ListExclusions returns the sorted names that the lease on a directory leaves out.
+func (t *Table) ListExclusions(directoryID string) (keys []namespace.Key) {
+	for _, name := range slices.Sorted(maps.Keys(t.exclusions[directoryID])) {
+		keys = append(keys, namespace.Key{DirectoryID: directoryID, Name: name})
+	}
+	return keys
+}
+
 // HoldsExclusions reports whether the office has a name lease on each name that its directory lease leaves out.
 func (t *Table) HoldsExclusions(directoryID string) bool {
 	for name := range t.exclusions[directoryID] {
@@ -233,7 +241,7 @@ func (t *Table) AddNameLease(held *Lease) {
 }
 
 // AddDirectoryLease stores grant, or adds its exclusions if the table has it already. The names of unacknowledged
-// releases and of releasedInFlight are excluded too, since the grant may predate them.
+// releases and of releasedInFlight are excluded too, since the grant may predate them. It lists a lease from before it, unless that has ended.
 func (t *Table) AddDirectoryLease(grant *api.Grant, releasedInFlight []Ref, now time.Duration) {
 	var writes []replica.Record
 	ref := DecodeRef(grant)
@@ -247,7 +255,7 @@ func (t *Table) AddDirectoryLease(grant *api.Grant, releasedInFlight []Ref, now 
 	}
 	excludedNames := slices.Clone(grant.GetExclusions())
 	for _, other := range append(t.ListReleased(ref.Key.DirectoryID), releasedInFlight...) {
-		if other.Key.DirectoryID == ref.Key.DirectoryID && other.Key.Name != "" {
+		if other.Key.DirectoryID == ref.Key.DirectoryID && other.Key.Name != "" && other.Fence >= ref.Fence {
 			excludedNames = append(excludedNames, other.Key.Name)
 		}
 	}

@@ -168,6 +168,9 @@ func (m *Manager) CoverName(key namespace.Key) *leaseclient.Lease {
 	directory.UseTime = m.monitor.Now()
 	held = &leaseclient.Lease{Ref: leaseclient.Ref{Key: key, Fence: directory.Fence}, IsImplicit: true, GrantTime: directory.GrantTime}
 	held.IsTransient = directory.IsTransient
+	if set, _, isFound := m.config.Patterns.GetSetRules().FindSetProfile(directory.SetKey); isFound && set.ContainsChild(key.Name, 0) {
+		held.SetKey = directory.SetKey
+	}
 	m.addLease(held)
 	return held
 }

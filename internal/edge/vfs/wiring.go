@@ -107,7 +107,8 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	feedReceiver := changefeed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, hubCalls, leaseManager,
 		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, commitOrder,
 		logAppender)
-	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, leaseManager, entryWriter, lister, feedReceiver)
+	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, leaseManager, setIndex, entryWriter, lister,
+		feedReceiver)
 	bursts := ahead.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, setIndex, lister, acquirer)
 	resolver := locking.NewResolver(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, hubCalls,
 		lister, leaseManager, observedStore, commitOrder, editDriver)

@@ -42,6 +42,9 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 		if err = s.recalls.recallDirectory(c, request); err == nil {
 			response.Grants, err = s.proposeAcquire(c, request)
 		}
+		if err == nil && request.IsForSet {
+			s.addDirectoryChanges(c, request, response)
+		}
 	default:
 		response, err = s.acquireName(c, key, request)
 	}
@@ -83,6 +86,18 @@ func (s *leaseService) checkSessionLocked(c *call, request *api.AcquireRequest) 
 		return state.NewUnconfirmedFencesError(c.holder.Office)
 	}
 	return nil
+}
+
+// addDirectoryChanges lets the holder use the directory lease of response without waiting for the feed, unless the changes are too many.
+func (s *leaseService) addDirectoryChanges(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries, isComplete := s.feed.listChangesInLocked(request.Key.DirectoryId, request.FeedCursor)
+	if len(response.Grants) == 1 && isComplete && s.feed.getPositionLocked() >= response.Grants[0].FeedPosition {
+		grant := proto.CloneOf(response.Grants[0])
+		grant.FeedPosition = min(grant.FeedPosition, request.FeedCursor)
+		response.Grants, response.Entries = []*api.Grant{grant}, entries
+	}
 }
 
 // addEarlierChangesLocked orders the holder's reads in the directory after the grants of response.

@@ -49,6 +49,9 @@ func (t *leaseTable) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *a
 			grants = append(grants, t.describeGrant(optional, fence, false))
 		}
 	}
+	if request.IsForSet && key.Name == "" {
+		lease.RevokeIfExpired(t, key, t.holder)
+	}
 	if key.Name == "" && !request.IsAhead || request.DirectoryLease {
 		if grant := t.grantDirectory(key.Directory(), request.User); grant != nil {
 			grants = append(grants, grant)

@@ -3,14 +3,32 @@ package filesets
 import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/leaseclient"
 )
 
-// IsSharedModel reports whether leaseKey is the primary of a shared set, and the office knows both that file and the set's directory.
-// Either of them alone is ordinary.
-func (i *Index) IsSharedModel(leaseKey namespace.Key) bool {
+// FindModelDirectory returns the ID of the directory of a shared set if the office knows both that and the file at leaseKey,
+// and otherwise "". Either of them alone is ordinary.
+func (i *Index) FindModelDirectory(leaseKey namespace.Key) string {
 	profile, stem, _ := i.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
-	return profile.IsShared() && profile.DirectorySuffix != "" && (i.tree.GetLiveInode(leaseKey) != nil || i.catalog.Get(leaseKey).GetInode() != nil) &&
-		i.findSetDirectoryID(leaseKey, namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix}) != ""
+	if !profile.IsShared() || len(profile.ChildSuffixes) == 0 || i.tree.GetLiveInode(leaseKey) == nil && i.catalog.Get(leaseKey).GetInode() == nil {
+		return ""
+	}
+	return i.findSetDirectoryID(leaseKey, namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + profile.DirectorySuffix})
+}
+
+// IsSharedModel reports whether FindModelDirectory finds one.
+func (i *Index) IsSharedModel(leaseKey namespace.Key) bool {
+	return i.FindModelDirectory(leaseKey) != ""
+}
+
+// FindMembersLease returns the directory lease that has come with the present lease on leaseKey, or nil. Its grant follows all
+// earlier commits of the set.
+func (i *Index) FindMembersLease(leaseKey namespace.Key) *leaseclient.Lease {
+	members := i.leaseTable.GetDirectoryLease(i.FindModelDirectory(leaseKey))
+	if held := i.leaseTable.Get(leaseKey); held == nil || members == nil || members.SetKey != leaseKey || members.GrantTime != held.GrantTime {
+		return nil
+	}
+	return members
 }
 
 // DescribeSharedSet returns the present state of the shared set of leaseKey, with a new copy ID.
@@ -30,6 +48,7 @@ func (i *Index) DescribeSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	}
 	if _, directoryIDs := i.listMemberDirectories(leaseKey); len(directoryIDs) > 0 {
 		set.DirectoryId, set.DirectorySuffix = directoryIDs[0], profile.DirectorySuffix
+		set.DirectoryFence = i.leaseTable.GetFence(namespace.Key{DirectoryID: set.GetDirectoryId()})
 		for _, held := range i.leaseTable.ListNameLeases(set.GetDirectoryId()) {
 			set.DirectoryFence = max(set.GetDirectoryFence(), held.Fence)
 		}

@@ -102,7 +102,7 @@ func (r *Releaser) ReturnIdleDirectoryLeases() {
 			idleTime = TransientLeaseIdleTime
 		}
 		if r.monitor.Now()-held.UseTime > idleTime && r.hub.GetShard(held.Key.DirectoryID).IsConnected() &&
-			r.leases.DrainRemoval(held.Key.DirectoryID) {
+			r.sets.FindMembersLease(held.SetKey) != held && r.leases.DrainRemoval(held.Key.DirectoryID) {
 			for _, name := range r.listOwnerNames(held.Key.DirectoryID, r.config.Patterns.ListLikelyCompanions) {
 				r.leases.CoverName(namespace.Key{DirectoryID: held.Key.DirectoryID, Name: name})
 			}
@@ -185,6 +185,9 @@ func (r *Releaser) ListSetLeases(held *leaseclient.Lease) []leaseclient.Ref {
 				refs = append(refs, other.Ref)
 			}
 		}
+	}
+	if directoryID := r.sets.FindModelDirectory(held.Key); r.leaseTable.GetDirectoryLease(directoryID) != nil && r.leases.DrainRemoval(directoryID) {
+		refs = append(refs, r.ListIdleLeases(directoryID)...)
 	}
 	return refs
 }

@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/catalog"
+	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
@@ -46,6 +47,7 @@ type Acquirer struct {
 	tree        *tree.Tree
 	hubCalls    *hubcall.Caller
 	leases      *leases.Manager
+	sets        *filesets.Index
 	entryWriter *entrywriter.Writer
 	listings    *listing.Lister
 	changeFeed  *changefeed.Receiver
@@ -57,12 +59,12 @@ type Acquirer struct {
 // New returns an Acquirer with its collaborators.
 func New(
 	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, leaseTable *leaseclient.Table, monitor *monitor.Monitor,
-	hub *hubsession.Sessions, tree *tree.Tree, hubCalls *hubcall.Caller, leases *leases.Manager, entryWriter *entrywriter.Writer,
+	hub *hubsession.Sessions, tree *tree.Tree, hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, entryWriter *entrywriter.Writer,
 	listings *listing.Lister, changeFeed *changefeed.Receiver,
 ) *Acquirer {
 	return &Acquirer{
 		config: config, catalog: catalog, log: log, leaseTable: leaseTable, monitor: monitor, hub: hub, tree: tree, hubCalls: hubCalls,
-		leases: leases, entryWriter: entryWriter, listings: listings, changeFeed: changeFeed, acquisitions: map[namespace.Key]*Acquisition{},
+		leases: leases, sets: sets, entryWriter: entryWriter, listings: listings, changeFeed: changeFeed, acquisitions: map[namespace.Key]*Acquisition{},
 	}
 }
 
@@ -228,8 +230,10 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			IsSpeculative: template.GetIsSpeculative() && !running.hasHadWaiter, RecallsDirectory: template.GetRecallsDirectory(),
 		}
 		a.leases.BeginRequest(key)
+		request.Then = a.beginMembersRequest(key, request.GetUser())
 		resetCount := a.hub.ResetCount()
 		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
+		members := a.finishMembersRequest(request.GetThen(), response.GetAcquire().GetThen(), resetCount)
 		if request.GetIsSpeculative() && running.hasHadWaiter && control.GetCode(err) == api.HubError_BUSY {
 			continue // an operation has joined, for which the hub may revoke the name
 		}
@@ -259,6 +263,9 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 				return a.waitForDirectoryLease(key.DirectoryID)
 			}
 			if held := a.leaseTable.Get(key); held != nil {
+				if members != nil {
+					members.SetKey, members.GrantTime = key, held.GrantTime
+				}
 				held.IsMigratory = running.fetches != nil && slices.ContainsFunc(acquired.GetGrants(), (*api.Grant).GetMigratory)
 				return nil
 			}

@@ -9,10 +9,54 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/leaseclient"
 )
 
 // childAcquisitionCount is the number of concurrent requests of WaitForChildLeases.
 const childAcquisitionCount = 128
+
+// The lease of a shared set moves often, so its members come with it, as the directory lease of their directory.
+
+// beginMembersRequest returns the AcquireRequest.Then of a request for leaseKey, or nil.
+func (a *Acquirer) beginMembersRequest(leaseKey namespace.Key, user *api.User) *api.AcquireRequest {
+	directory := namespace.Key{DirectoryID: a.sets.FindModelDirectory(leaseKey)}
+	if directory.DirectoryID == "" || a.leaseTable.Get(leaseKey) != nil || a.acquisitions[directory] != nil || a.log.GetNewDirectory(directory.DirectoryID) != nil {
+		return nil
+	}
+	shard := a.hub.GetShard(directory.DirectoryID)
+	if !shard.IsOpen() || shard.Cursor() < shard.RestoredCursor() {
+		return nil
+	}
+	a.acquisitions[directory] = &Acquisition{finished: a.monitor.NewCondition()} // a recall that overtakes the grant waits for it
+	a.leases.BeginRequest(directory)
+	return &api.AcquireRequest{Key: directory.Encode(), User: user, Generation: shard.Generation(), FeedCursor: shard.Cursor(), RecallsDirectory: true, IsForSet: true}
+}
+
+// finishMembersRequest installs the grant in response, which may be nil, and returns its lease or nil.
+func (a *Acquirer) finishMembersRequest(request *api.AcquireRequest, response *api.AcquireResponse, resetCount uint64) (members *leaseclient.Lease) {
+	if request == nil {
+		return nil
+	}
+	directory := namespace.DecodeKey(request.GetKey())
+	if response != nil && request.GetGeneration() == a.hub.GetShard(directory.DirectoryID).Generation() && resetCount == a.hub.ResetCount() {
+		a.leases.NoteDirectoryRemoval(directory.DirectoryID, response.GetIsDirectoryRemoved())
+		a.changeFeed.StoreEarlierChanges(response.GetEntries())
+		for _, grant := range response.GetGrants() {
+			a.installGrant(grant, a.leases.ListReleasedInFlight(directory), namespace.Key{})
+			if a.leaseTable.IsHeld(leaseclient.DecodeRef(grant)) {
+				members = a.leaseTable.Get(directory)
+				members.FeedPosition = max(members.FeedPosition, grant.GetFeedPosition()) // the office may have had it before
+			}
+		}
+	}
+	a.leases.EndRequest(directory)
+	finished := a.acquisitions[directory]
+	finished.isDone = true
+	finished.finished.Broadcast()
+	a.forgetAcquisition(directory, finished)
+	a.monitor.Changed().Broadcast()
+	return members
+}
 
 // WaitForChildLeases blocks until the office has the leases of the existing members in the directory of leaseKey's set.
 // They exclude an office that has not yet received the profile of the set, or has leased a member before it did.
@@ -37,7 +81,7 @@ func (a *Acquirer) WaitForChildLeases(op *call.Operation, leaseKey namespace.Key
 	return err
 }
 
-// listChildren may block. It returns the members that may exist in the directory of leaseKey's set.
+// listChildren may block. It returns the members that may exist in the directory of leaseKey's set, and that filesets.Index.FindMembersLease does not cover.
 func (a *Acquirer) listChildren(op *call.Operation, leaseKey namespace.Key) (children []namespace.Key, err error) {
 	set, stem, _ := a.config.Patterns.GetSetRules().FindSetProfile(leaseKey)
 	root := namespace.Key{DirectoryID: leaseKey.DirectoryID, Name: stem + set.DirectorySuffix}
@@ -54,7 +98,17 @@ func (a *Acquirer) listChildren(op *call.Operation, leaseKey namespace.Key) (chi
 	if err := a.listings.LoadDirectory(op, directory.GetFileId()); err != nil {
 		return nil, err
 	}
-	for _, entry := range a.catalog.ListEntries(namespace.Key{DirectoryID: directory.GetFileId()}, math.MaxInt) {
+	var entries []*api.Entry
+	if members, shard := a.sets.FindMembersLease(leaseKey), a.hub.GetShard(directory.GetFileId()); members == nil {
+		entries = a.catalog.ListEntries(namespace.Key{DirectoryID: directory.GetFileId()}, math.MaxInt)
+	} else if err := a.hubCalls.WaitUntil(op, shard, a.monitor.Changed(), func() bool { return shard.Cursor() >= members.FeedPosition }); err != nil {
+		return nil, err
+	} else {
+		for _, key := range a.leaseTable.ListExclusions(directory.GetFileId()) {
+			entries = append(entries, a.catalog.Get(key))
+		}
+	}
+	for _, entry := range entries {
 		key := namespace.DecodeKey(entry.GetKey())
 		if set.ContainsChild(key.Name, 0) && !namespace.IsConflictName(key.Name) && (entry.GetInode() != nil || entry.GetAnnounced()) {
 			children = append(children, key)

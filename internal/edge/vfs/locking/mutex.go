@@ -81,7 +81,8 @@ func (l *Locker) lockSet(op *call.Operation, name *call.Name) error {
 	needsChildren := set.IsAdded || l.sets.IsSharedModel(leaseKey)
 	if err == nil {
 		l.nameLocks.AddSetLock(op, leaseKey)
-		if held := l.leaseTable.Get(leaseKey); (leaseKey.DirectoryID != name.Key.DirectoryID || needsChildren) && !held.IsOrdered {
+		if held := l.leaseTable.Get(leaseKey); (leaseKey.DirectoryID != name.Key.DirectoryID || needsChildren) && !held.IsOrdered &&
+			l.sets.FindMembersLease(leaseKey) == nil {
 			err = l.hubCalls.WaitForFeeds(op, held.GrantTime) // a grant brings only the earlier commits of its own directory
 			held.IsOrdered = l.hub.HasCommitsBefore(held.GrantTime)
 		}
