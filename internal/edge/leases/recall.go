@@ -42,6 +42,12 @@ func (m *Manager) PrioritizeGroup(group *oplog.Group) {
 	}
 }
 
+// WakeGroup follows the end of what group has waited for.
+func (m *Manager) WakeGroup(group *oplog.Group) {
+	m.dispatcher.Wake(group)
+	m.monitor.WorkDue().Broadcast()
+}
+
 // BeginRecall records the hand-off of key, which has none.
 func (m *Manager) BeginRecall(key namespace.Key) *Recall {
 	m.recalls[key] = &Recall{startTime: m.monitor.Now(), repeatTime: m.monitor.Now()}

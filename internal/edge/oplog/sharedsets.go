@@ -71,12 +71,10 @@ func (l *Log) GetOldestSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	return nil
 }
 
-// FindLargeSharedGroup returns the open group of a shared set if it has reached the size of an ordinary one, and otherwise nil.
-func (l *Log) FindLargeSharedGroup(leaseKey namespace.Key) *Group {
+// GetLastSharedGroup returns the group with the newest record of a shared set, or nil.
+func (l *Log) GetLastSharedGroup(leaseKey namespace.Key) *Group {
 	if records := l.sharedSets[leaseKey]; len(records) > 0 {
-		if last := records[len(records)-1].group; !last.IsSealed && len(last.Records) >= namespace.MaxGroupMutations {
-			return last
-		}
+		return records[len(records)-1].group
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (s *Scheduler) IsDeferred(record *oplog.Record) bool {
 
 // HasSharedWriter implements committer.Office.
 func (s *Scheduler) HasSharedWriter(record *oplog.Record) bool {
-	return s.lifecycle.HasSharedWriter(record)
+	return s.lifecycle.HasSharedWriter(record) || s.lifecycle.AwaitsSharedBurst(record)
 }
 
 // IsOpen implements committer.Office.

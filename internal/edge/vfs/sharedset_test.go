@@ -11,8 +11,10 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/vfs/sharing"
+	"leasefs/internal/testing/edgetest"
 )
 
 const (
@@ -362,4 +364,32 @@ func TestHolderOfASharedSetFinishesItsSynchronizationInAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaseOfASharedSetMovesWithOneCommitAndOneRequest(t *testing.T) {
+	runWithModel(t, func(f *testCluster, alice, bob participant) {
+		borrow := func(p participant) {
+			p.appendText(ownersPath, "x")
+			f.world.Sleep(idletime.HandOffDelay / 2)
+			require.NoError(t, p.tryLog("x"))
+		}
+		borrow(bob)
+		borrow(alice)
+		commitCount, acquireCount := 0, 0
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+			commitCount += min(len(request.GetCommit().GetMutations()), 1)
+			return 0
+		}
+		f.perth.DelayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetAcquire() != nil {
+				acquireCount++
+			}
+			return 0
+		}
+		// The burst ends, and the commit, the release and the grant follow.
+		elapsed := f.measure(func() { bob.appendText(ownersPath, "x") })
+		require.Less(t, elapsed, idletime.HandOffDelay+2*edgetest.RoundTrip+edgetest.RoundTrip/2)
+		bob.write("Tower_backup/1.rws", "x")
+		require.Equal(t, []int{1, 1}, []int{commitCount, acquireCount})
+	})
 }

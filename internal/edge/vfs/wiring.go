@@ -105,7 +105,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	judge := verdict.New(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, filePrefetcher, setIndex,
 		observedStore, policy, loadedSets, participantTable, flushes)
 	feedReceiver := changefeed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, hubCalls, leaseManager,
-		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, commitOrder,
+		branches, entryWriter, lister, changeNotifier, filePrefetcher, pinner, observedStore, policy, readerLocks, participantTable, commitOrder,
 		logAppender)
 	acquirer := acquire.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, hubCalls, leaseManager, setIndex, entryWriter, lister,
 		feedReceiver)

@@ -115,16 +115,3 @@ func (d *Driver) DrainName(key namespace.Key) {
 		d.leases.PrioritizeGroup(record.Group())
 	}
 }
-
-// SealSharedGroup follows the end of a hold. It ends a large group of the set at a state that other offices may see,
-// so that the limit of a group does not fall within a synchronization.
-func (d *Driver) SealSharedGroup(leaseKey namespace.Key) {
-	if group := d.log.FindLargeSharedGroup(leaseKey); group != nil && !slices.ContainsFunc(group.Records, d.IsCommitDeferred) {
-		d.log.SealTogether([]*oplog.Group{group})
-	}
-}
-
-// HasSharedWriter reports whether record is of a shared set that a participant is still changing.
-func (d *Driver) HasSharedWriter(record *oplog.Record) bool {
-	return d.participants.HasWriter(record.Mutation.GetSharedSet().GetKey())
-}

@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/idletime"
@@ -61,6 +62,7 @@ type sharedSet struct {
 	turnFence     uint64        // that of the last confirmed hold
 	turnStart     time.Duration // of the first hold with turnFence
 	areLogsLocked bool
+	primaryFetch  content.Fetch // or nil
 }
 
 // IsEmpty reports whether no set is in use. It needs no mutex.
@@ -96,6 +98,18 @@ func (t *Table) HasWriter(leaseKey *api.Key) bool {
 		return open != nil && open.IsWriter() && !t.IsLost(use) &&
 			min(t.monitor.Now()-use.startTime, time.Duration(t.monitor.ReadWallTime()-open.Node().WriteTime())) < MaxWriterIdleTime
 	})
+}
+
+// GetBurstEnd returns when the participants' present burst of calls counts as finished, if no hold follows. It is zero without participants.
+func (t *Table) GetBurstEnd(leaseKey namespace.Key) time.Duration {
+	set := t.sets[leaseKey]
+	if set == nil {
+		return 0
+	}
+	if slices.ContainsFunc(set.uses, func(use *Use) bool { return use.fence != 0 && !t.IsLost(use) }) {
+		return t.monitor.Now() + idletime.HandOffDelay
+	}
+	return set.heldUntil
 }
 
 // AddLogHandle makes caller a participant of a set until Remove. The handle keeps no lease.

@@ -20,6 +20,7 @@ import (
 	"leasefs/internal/edge/leases/namelocks"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/opens/readerlocks"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/appender"
@@ -36,28 +37,29 @@ import (
 
 // Receiver implements feed.Office.
 type Receiver struct {
-	config      *host.Config
-	primaryTerm replica.PrimaryTerm
-	catalog     *catalog.Catalog
-	log         *oplog.Log
-	monitor     *monitor.Monitor
-	nodes       *nodes.Table
-	hub         *hubsession.Sessions
-	nameLocks   *namelocks.Table
-	tree        *tree.Tree
-	hubCalls    *hubcall.Caller
-	leases      *leases.Manager
-	branches    *filesets.Branches
-	entryWriter *entrywriter.Writer
-	listings    *listing.Lister
-	notifier    *notifier.Notifier
-	prefetcher  *prefetcher.Prefetcher
-	pins        *pins.Pinner
-	observed    *observed.Store
-	policy      *apppolicy.Policy
-	readerLocks *readerlocks.Table
-	ordering    *ordering.Order
-	appender    *appender.Appender
+	config       *host.Config
+	primaryTerm  replica.PrimaryTerm
+	catalog      *catalog.Catalog
+	log          *oplog.Log
+	monitor      *monitor.Monitor
+	nodes        *nodes.Table
+	hub          *hubsession.Sessions
+	nameLocks    *namelocks.Table
+	tree         *tree.Tree
+	hubCalls     *hubcall.Caller
+	leases       *leases.Manager
+	branches     *filesets.Branches
+	entryWriter  *entrywriter.Writer
+	listings     *listing.Lister
+	notifier     *notifier.Notifier
+	prefetcher   *prefetcher.Prefetcher
+	pins         *pins.Pinner
+	observed     *observed.Store
+	policy       *apppolicy.Policy
+	readerLocks  *readerlocks.Table
+	participants *participants.Table
+	ordering     *ordering.Order
+	appender     *appender.Appender
 
 	follower     *feed.Follower
 	deletedPaths deletedPathSweep
@@ -69,13 +71,13 @@ func New(
 	nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree, hubCalls *hubcall.Caller,
 	leases *leases.Manager, branches *filesets.Branches, entryWriter *entrywriter.Writer, listings *listing.Lister,
 	notifier *notifier.Notifier, prefetcher *prefetcher.Prefetcher, pins *pins.Pinner, observed *observed.Store, policy *apppolicy.Policy,
-	readerLocks *readerlocks.Table, ordering *ordering.Order, appender *appender.Appender,
+	readerLocks *readerlocks.Table, participants *participants.Table, ordering *ordering.Order, appender *appender.Appender,
 ) *Receiver {
 	return &Receiver{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks,
 		tree: tree, hubCalls: hubCalls, leases: leases, branches: branches, entryWriter: entryWriter, listings: listings, notifier: notifier,
 		prefetcher: prefetcher, pins: pins, observed: observed, policy: policy, readerLocks: readerLocks, ordering: ordering,
-		appender: appender,
+		participants: participants, appender: appender,
 	}
 }
 
@@ -132,7 +134,7 @@ func (r *Receiver) StoreChanges(index uint32, watch *api.WatchResponse) {
 	}
 	changes := r.storeEntries(watch.GetEntries())
 	r.notifier.InvalidateRemoteChanges(watch)
-	r.prefetcher.PrefetchChanges(changes)
+	r.prefetchChanges(changes)
 	r.pins.FollowPinnedChanges(watch)
 	r.catalog.SetCursor(index, watch.GetCursor())
 	if len(watch.GetEntries()) > 0 {
@@ -142,6 +144,11 @@ func (r *Receiver) StoreChanges(index uint32, watch *api.WatchResponse) {
 	if watch.GetResetCatalog() || slices.ContainsFunc(watch.GetEntries(), func(entry *api.Entry) bool { return namespace.IsDirectory(entry.GetInode()) }) {
 		r.monitor.FillDue().Broadcast()
 	}
+}
+
+func (r *Receiver) prefetchChanges(changes []catalog.Change) {
+	r.participants.PrefetchChanges(changes)
+	r.prefetcher.PrefetchChanges(changes)
 }
 
 // storeEntries puts entries of the change feed in the catalog.
@@ -161,7 +168,7 @@ func (r *Receiver) storeEntries(entries []*api.Entry) []catalog.Change {
 // a commit of this office brings that commit's, together with the end of its records.
 func (r *Receiver) StoreEarlierChanges(entries []*api.Entry) {
 	entries = slices.DeleteFunc(slices.Clone(entries), r.nodes.IsOwnChange)
-	r.prefetcher.PrefetchChanges(r.storeEntries(entries))
+	r.prefetchChanges(r.storeEntries(entries))
 	r.notifier.InvalidateRemoteChanges(&api.WatchResponse{Entries: entries})
 }
 

@@ -153,7 +153,7 @@ func (h *Holder) endHold(hold *participants.Use) {
 		h.readerLocks.RemoveRangeLockHolder(file, lock)
 	}
 	h.participants.Remove(hold)
-	h.lifecycle.SealSharedGroup(hold.LeaseKey())
+	h.lifecycle.NoteHoldEnd(hold.LeaseKey())
 }
 
 // Calls implements the calls of a filesystem.FileSystem that open a file or use a handle.
