@@ -14,7 +14,7 @@ const maxRetryPathDepth = 256
 // openWithPromptRetry is FileSystem.Open, after whose EAGAIN Samba repeats the open without its delay of a second.
 // It prepares that as soon as the open waits, because the path may lead to another file afterwards.
 func (a *adapter) openWithPromptRetry(origin request, flags filesystem.OpenFlags) (filesystem.OpenResult, error) {
-	if !origin.isSamba || !flags.Write {
+	if !origin.isSamba {
 		return a.fileSystem.Open(origin.caller, origin.node, flags)
 	}
 	var finish func(retryDelay time.Duration)
@@ -29,6 +29,9 @@ func (a *adapter) openWithPromptRetry(origin request, flags filesystem.OpenFlags
 		return origin.caller.HasOtherWork()
 	}
 	result, err := a.fileSystem.Open(caller, origin.node, flags)
+	if !flags.Write && finish == nil { // only a participant of a shared set waits for a lease to read
+		return result, err
+	}
 	retryDelay := a.requests.recordOpenResult(origin, "", err)
 	if retryDelay > 0 {
 		prepare()
