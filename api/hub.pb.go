@@ -2200,7 +2200,8 @@ type AcquireRequest struct {
 	// The request for the directory lease of a shared set's members, which the hub node sends once key is granted. No log entry has it.
 	Then *AcquireRequest `protobuf:"bytes,170,opt,name=then,proto3" json:"then,omitempty"`
 	// Of such a request: the directory lease is revoked from an expired session, and the response has entries.
-	IsForSet      bool `protobuf:"varint,171,opt,name=is_for_set,json=isForSet,proto3" json:"is_for_set,omitempty"`
+	IsForSet      bool   `protobuf:"varint,171,opt,name=is_for_set,json=isForSet,proto3" json:"is_for_set,omitempty"`
+	ReleasedFence uint64 `protobuf:"varint,172,opt,name=released_fence,json=releasedFence,proto3" json:"released_fence,omitempty"` // of key, by a release that this request may overtake; the request then waits in the queue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2325,13 @@ func (x *AcquireRequest) GetIsForSet() bool {
 		return x.IsForSet
 	}
 	return false
+}
+
+func (x *AcquireRequest) GetReleasedFence() uint64 {
+	if x != nil {
+		return x.ReleasedFence
+	}
+	return 0
 }
 
 type AcquireResponse struct {
@@ -6639,7 +6647,7 @@ const file_hub_proto_rawDesc = "" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12#\n" +
-	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xe4\x03\n" +
+	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\x8c\x04\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -6657,7 +6665,8 @@ const file_hub_proto_rawDesc = "" +
 	"\bis_ahead\x18\x8c\x01 \x01(\bR\aisAhead\x12,\n" +
 	"\x04then\x18\xaa\x01 \x01(\v2\x17.leasefs.AcquireRequestR\x04then\x12\x1d\n" +
 	"\n" +
-	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\"\xb4\x02\n" +
+	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\x12&\n" +
+	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\xb4\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x123\n" +

@@ -139,6 +139,7 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 			}
 		case request.IsSpeculative && held.Fence != 0 && held.Holder != q.holder:
 			return nil, newBusyError(key, &api.Refusal{User: held.User, Unreachable: true})
+		case held.Holder == q.holder && held.Fence == request.ReleasedFence:
 		case held.Holder == q.holder || q.isFirstLocked():
 			var grants []*api.Grant
 			var err *api.HubError

@@ -230,6 +230,11 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			IsSpeculative: template.GetIsSpeculative() && !running.hasHadWaiter, RecallsDirectory: template.GetRecallsDirectory(),
 		}
 		a.leases.BeginRequest(key)
+		for _, released := range a.leases.ListReleasedInFlight(key) {
+			if released.Key == key {
+				request.ReleasedFence = max(request.GetReleasedFence(), released.Fence)
+			}
+		}
 		request.Then = a.beginMembersRequest(key, request.GetUser())
 		resetCount := a.hub.ResetCount()
 		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
