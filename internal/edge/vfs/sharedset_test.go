@@ -126,6 +126,16 @@ func TestLogIsWrittenInPlaceOnlyWhileOneOfficeHasWrittenAllOfIt(t *testing.T) {
 	})
 }
 
+func TestLogThatAnotherOfficeHasEmptiedGetsNoGap(t *testing.T) {
+	runWithModel(t, func(f *testCluster, alice, bob participant) {
+		_, err := bob.fs.SetAttributes(bob.caller, bob.stat(logPath).Node, bob.log, filesystem.Change{Size: new(uint64(0))})
+		require.NoError(t, err)
+		_, err = alice.fs.Write(alice.log, []byte("a"), int64(len("old")))
+		require.NoError(t, err)
+		f.requireModel(map[string]string{logPath: "a"})
+	})
+}
+
 func TestParticipantsTakeTurnsWithoutRefusalsOrVisibleCopies(t *testing.T) {
 	runWithModel(t, func(f *testCluster, alice, bob participant) {
 		for range 3 {

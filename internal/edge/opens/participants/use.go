@@ -21,8 +21,9 @@ type Use struct {
 	startTime time.Duration
 	fence     uint64 // of the set's lease; 0 for a log handle, an unconfirmed hold, and in a directory that the hub does not know
 
-	lockedFile *nodes.Node
-	readerLock *readerlocks.RangeLockHolder
+	followedCount int // see NoteLogSize
+	lockedFile    *nodes.Node
+	readerLock    *readerlocks.RangeLockHolder
 }
 
 // LeaseKey returns the name whose lease covers the set.
@@ -39,6 +40,14 @@ func (u *Use) NoteRead() { u.hasRead.Store(true) }
 
 func (u *Use) belongsTo(caller filesystem.Caller) bool {
 	return u.caller.UID == caller.UID && u.caller.Client == caller.Client
+}
+
+// NoteLogSize records that the client knows the size of log: it has just opened or resized it.
+func (u *Use) NoteLogSize(log *nodes.Node) { u.followedCount = log.CountFollowedVersions() }
+
+// HasLogBeenReplaced reports whether log has taken another version than its own saves since NoteLogSize.
+func (u *Use) HasLogBeenReplaced(log *nodes.Node) bool {
+	return u.followedCount != log.CountFollowedVersions()
 }
 
 // SetReaderLock stores the lock with which a read-only handle on file keeps the lease.

@@ -35,6 +35,7 @@ func (c *Calls) openLog(caller filesystem.Caller, id filesystem.NodeID, shouldTr
 		leaseKey, _, _ := c.participants.FindSet(opened.Node().Key())
 		c.participants.AddLogHandle(leaseKey, caller, result.Handle)
 		log = c.participants.Get(result.Handle)
+		log.NoteLogSize(opened.Node())
 		if opened.Node().AddFollowers(1); c.nodes.ClientCaches() != nil {
 			c.nodes.InvalidateNode(opened.Node())
 		}
@@ -81,17 +82,19 @@ func (c *Calls) beginLogHold(participant, caller filesystem.Caller, handle files
 
 // logChange is a write handle on the latest version of a log, which no other handle changes meanwhile.
 type logChange struct {
-	caller  filesystem.Caller
-	node    filesystem.NodeID
-	writer  filesystem.HandleID
-	size    uint64
-	isLocal bool // only this office has written the log, so it behaves like any file
+	caller     filesystem.Caller
+	node       filesystem.NodeID
+	writer     filesystem.HandleID
+	size       uint64
+	isLocal    bool // only this office has written the log, so it behaves like any file
+	isReplaced bool // see participants.Use.HasLogBeenReplaced
+	isResized  bool
 }
 
-// writeLog blocks. It puts data at the end of the log if that has any byte from another office, which offset may not allow for.
+// writeLog blocks. It puts data at the end of the log if that has any byte from another office or has been replaced, which offset may not allow for.
 func (c *Calls) writeLog(log *participants.Use, handle filesystem.HandleID, data []byte, offset int64) (count int, err error) {
 	err = c.changeLog(log, handle, func(change *logChange) (err error) {
-		if !change.isLocal {
+		if !change.isLocal || change.isReplaced {
 			offset = int64(change.size)
 		}
 		count, err = c.HandleCalls.Write(change.writer, data, offset)
@@ -111,7 +114,7 @@ func (c *Calls) resizeLog(log *participants.Use, handle filesystem.HandleID, siz
 		} else if size > 0 && !change.isLocal {
 			return fmt.Errorf("%w: size %d for a log of %d bytes that several offices write, which can only be emptied or appended to", filesystem.ErrInvalid, size, change.size)
 		}
-		change.isLocal = true
+		change.isLocal, change.isResized = true, true
 		_, err := c.AttributeCalls.SetAttributes(change.caller, change.node, change.writer, filesystem.Change{Size: &size})
 		return err
 	})
@@ -123,7 +126,7 @@ func (c *Calls) changeLog(log *participants.Use, handle filesystem.HandleID, app
 	for {
 		caller.MaxWait = max(deadline-c.config.Scheduler.Now(), time.Millisecond)
 		isApplied := false
-		err := c.tryChangeLog(caller, handle, func(change *logChange) error {
+		err := c.tryChangeLog(caller, log, handle, func(change *logChange) error {
 			isApplied = true
 			return apply(change)
 		})
@@ -135,7 +138,7 @@ func (c *Calls) changeLog(log *participants.Use, handle filesystem.HandleID, app
 	}
 }
 
-func (c *Calls) tryChangeLog(caller filesystem.Caller, handle filesystem.HandleID, apply func(*logChange) error) error {
+func (c *Calls) tryChangeLog(caller filesystem.Caller, log *participants.Use, handle filesystem.HandleID, apply func(*logChange) error) error {
 	locked, file, err := c.beginLogHold(caller, caller, handle)
 	if err != nil {
 		return err
@@ -165,7 +168,7 @@ func (c *Calls) tryChangeLog(caller filesystem.Caller, handle filesystem.HandleI
 	}
 	change := &logChange{caller: caller, node: file.ID(), writer: opened.Handle}
 	err = c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
-		change.size = file.File().Size()
+		change.size, change.isReplaced = file.File().Size(), log.HasLogBeenReplaced(file)
 		change.isLocal = change.size == 0 || file.Inode().GetAuthor().GetOffice() == c.config.Office && !file.Inode().GetIsLogOfSeveralOffices()
 		return nil
 	})
@@ -176,6 +179,9 @@ func (c *Calls) tryChangeLog(caller filesystem.Caller, handle filesystem.HandleI
 		err = c.runner.RunOnHandle(opened.Handle, func(*opens.Handle) error {
 			if workingcopy.Get(file).HasUnpublishedChanges() {
 				file.SetLogOfSeveralOffices(!change.isLocal)
+			}
+			if change.isResized {
+				log.NoteLogSize(file)
 			}
 			return nil
 		})
