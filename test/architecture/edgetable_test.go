@@ -56,6 +56,7 @@ var productLayout = edgeLayout{
 	waitLoop: "internal/edge/monitor",
 	backgroundTasks: []string{
 		"internal/edge/apppolicy.Policy.hasClientEnded",
+		"internal/edge/edits/lifecycle.Driver.awaitBurstEnd",
 		"internal/edge/kernelcompat.Retries.expireStaleReads",
 		"internal/edge/leases.Manager.coverBacklog",
 		"internal/edge/leases.Manager.sendReleases",

@@ -289,6 +289,7 @@ type RemoteChange struct {
 
 // Status summarizes an office.
 type Status struct {
+	Office                string
 	IsConnected           bool          // every shard has answered recently
 	SinceContact          time.Duration // since the last renewal of the least recently renewed shard
 	AwaitedOffice         string        // an office that a restored hub waits for, or ""

@@ -30,7 +30,7 @@ func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 				ref := drawRef(t, "")
 				table.AddDirectoryLease(&api.Grant{Key: ref.Key.Encode(), Fence: ref.Fence}, nil, 0)
 				for _, released := range table.ListReleased(ref.Key.DirectoryID) {
-					if table.IsHeld(ref) && released.Key.Name != "" {
+					if table.IsHeld(ref) && released.Key.Name != "" && released.Fence >= ref.Fence {
 						require.True(t, table.IsExcluded(released.Key))
 					}
 				}

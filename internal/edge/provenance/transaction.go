@@ -40,6 +40,14 @@ func (a *Access) NoteJournalVersions(ids []string) { a.evidence.JournalVersionID
 // NoteMissedSave records that another client has saved the file outside a transaction.
 func (a *Access) NoteMissedSave() { a.connection.hasMissedSave = true }
 
+// AcceptSharedWork is the verdict on a member of a shared set that a participant changes. If that client has lost the lease before,
+// its own changes are in the copy of the whole set, and the head needs no visible copy beside that.
+func (e *Evidence) AcceptSharedWork() {
+	if !e.AcceptTransaction() && !e.HasOlderOpen {
+		e.Verdict = min(e.Verdict, ListedCopy)
+	}
+}
+
 // AcceptTransaction is the verdict on a head that a transaction changes or deletes. It reports whether that head needs no copy.
 func (e *Evidence) AcceptTransaction() bool {
 	if e.isConflictFinal() {

@@ -39,8 +39,8 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 		response, err = s.acquireAhead(c, request)
 	case key.Name == "":
 		response = &api.AcquireResponse{}
-		if err = s.recalls.recallDirectory(c, request); err == nil {
-			response.Grants, err = s.proposeAcquire(c, request)
+		if err = s.recalls.recallDirectory(c, request); err == nil || request.IsForSet && err.GetCode() == api.HubError_BUSY {
+			response.Grants, err = s.proposeAcquire(c, request) // the grant excludes a name that is in use
 		}
 		if err == nil && request.IsForSet {
 			s.addDirectoryChanges(c, request, response)

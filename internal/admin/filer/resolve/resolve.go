@@ -305,13 +305,15 @@ func (r *resolution) requireAbsence(directory *share.Location, set namespace.Set
 	return nil
 }
 
-// listLeasedNames returns the folded names in directory that any office has leased. It waits for the return of a directory
-// lease, which does not say which of its names are in use.
+// listLeasedNames returns the folded names in directory that any office has leased. It waits for the return of another office's
+// directory lease, which does not say which of its names are in use.
 func (r *resolution) listLeasedNames(directory *share.Location) (names []string, err error) {
+	office := r.view.FileSystem.GetSummary().Office
 	for after, deadline := "", time.Now().Add(share.HubTimeout); ; {
 		list, err := r.view.ReadLocks(&api.ListLocksRequest{IncludeIdle: true, Limit: admin.MaxPageLength, Filter: &api.ListFilter{Within: directory.Path, After: after}})
 		for _, lock := range list.GetLocks() {
-			if after = lock.GetPath(); lock.GetKey().GetDirectoryId() == directory.GetDirectoryID() {
+			if after = lock.GetPath(); lock.GetKey().GetDirectoryId() == directory.GetDirectoryID() &&
+				(lock.GetKey().GetName() != "" || lock.GetUser().GetOffice() != office) {
 				names = append(names, lock.GetKey().GetName())
 			}
 		}
@@ -319,6 +321,9 @@ func (r *resolution) listLeasedNames(directory *share.Location) (names []string,
 		case isDirectoryLeased && time.Now().After(deadline):
 			return nil, directory.WrapError(errors.New("nothing was done, because an office is creating files here, which may belong to the set"))
 		case isDirectoryLeased && err == nil:
+			if err := r.view.RecallDirectoryLease(directory); err != nil {
+				return nil, err
+			}
 			names, after = nil, ""
 			time.Sleep(share.RetryInterval)
 		case !list.GetMore():

@@ -90,6 +90,18 @@ func (v *View) loadLocks(directory *Location, spellings []string) error {
 	return nil
 }
 
+// RecallDirectoryLease asks for the lease of a file in directory. That recalls a directory lease, also one that stays with a shared set.
+func (v *View) RecallDirectoryLease(directory *Location) error {
+	entries, err := v.FileSystem.ReadDirectory(v.FsCaller, directory.Attributes.Node)
+	if err != nil {
+		return directory.WrapError(err)
+	}
+	if index := slices.IndexFunc(entries, func(entry filesystem.DirectoryEntry) bool { return entry.Kind != api.Kind_KIND_DIRECTORY }); index >= 0 {
+		_ = v.recallName(directory, entries[index].Name) // after a refusal the hub still lists the lease
+	}
+	return nil
+}
+
 // recallName returns once this office has the lease on name, and with it the last commit.
 func (v *View) recallName(directory *Location, name string) error {
 	err := v.FileSystem.ReplaceFiles(v.FsCaller, filesystem.Replacement{Parent: directory.Attributes.Node, Name: name, IsKept: true})

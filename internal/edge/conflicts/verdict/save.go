@@ -33,7 +33,7 @@ func (j *Judge) beginSave(writer *opens.Handle, discardsAll bool) {
 		evidence.Origin = origin
 	}
 	if !access.IsPatching() && j.continuesSharedWork(written, saver) {
-		evidence.AcceptTransaction()
+		evidence.AcceptSharedWork()
 	}
 	access.Begin(contentID, evidence)
 	access.NoteTransaction(j.findJournalID(writer))

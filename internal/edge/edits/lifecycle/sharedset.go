@@ -29,13 +29,15 @@ func (d *Driver) NoteHoldEnd(leaseKey namespace.Key) {
 		!slices.ContainsFunc(group.Records, d.IsCommitDeferred) {
 		d.log.SealTogether([]*oplog.Group{group})
 	}
-	d.monitor.Spawn(func() {
-		if d.monitor.Sleep(idletime.HandOffDelay); d.monitor.IsClosed() || d.monitor.Now() < d.participants.GetBurstEnd(leaseKey) {
-			return
-		}
-		if group := d.log.GetLastSharedGroup(leaseKey); group != nil {
-			d.leases.WakeGroup(group)
-		}
-		d.monitor.Changed().Broadcast()
-	})
+	d.monitor.Spawn(func() { d.awaitBurstEnd(leaseKey) })
+}
+
+func (d *Driver) awaitBurstEnd(leaseKey namespace.Key) {
+	if d.monitor.Sleep(idletime.HandOffDelay); d.monitor.IsClosed() || d.monitor.Now() < d.participants.GetBurstEnd(leaseKey) {
+		return
+	}
+	if group := d.log.GetLastSharedGroup(leaseKey); group != nil {
+		d.leases.WakeGroup(group)
+	}
+	d.monitor.Changed().Broadcast()
 }

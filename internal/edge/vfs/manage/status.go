@@ -141,7 +141,7 @@ func (s *StatusReader) GetKey(id filesystem.NodeID) (key *api.Key, err error) {
 
 // GetSummary implements filesystem.FileSystem.
 func (s *StatusReader) GetSummary() filesystem.Status {
-	status := filesystem.Status{IsConnected: true, LeaseRemaining: math.MaxInt64}
+	status := filesystem.Status{Office: s.config.Office, IsConnected: true, LeaseRemaining: math.MaxInt64}
 	status.TotalBytes, status.FreeBytes = s.config.Content.GetUsage()
 	s.monitor.Lock()
 	defer s.monitor.Unlock()
