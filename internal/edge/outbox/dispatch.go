@@ -78,17 +78,25 @@ func (s *Scheduler) runDispatcher() {
 			s.idleLeases.ReturnIdleDirectoryLeases()
 			s.idleLeases.ReturnTransientLeases()
 		}
-		if s.monitor.Now()-sweepTime >= idle.LeaseSweepInterval {
+		if isSweeping := s.idleLeases.IsSweeping(); s.monitor.Now()-sweepTime >= s.getSweepDelay() {
 			sweepTime = s.monitor.Now()
-			s.idleLeases.ReturnIdleLeases()
-			s.monitor.Spawn(s.changeFeed.SweepObservedVersions)
+			if s.idleLeases.ReturnIdleLeases(); !isSweeping {
+				s.monitor.Spawn(s.changeFeed.SweepObservedVersions)
+			}
 		}
-		timeout := idle.LeaseSweepInterval
+		timeout := s.getSweepDelay()
 		if len(s.leaseTable.ListDirectoryLeases()) > 0 || s.leaseTable.HasTransientLeases() || s.log.Len() > 0 {
-			timeout = monitor.PollInterval
+			timeout = min(timeout, monitor.PollInterval)
 		}
 		s.monitor.WorkDue().WaitTimeout(s.dispatcher.Dispatch(s, s.monitor.Now(), timeout))
 	}
+}
+
+func (s *Scheduler) getSweepDelay() time.Duration {
+	if s.idleLeases.IsSweeping() {
+		return idle.SweepStepInterval
+	}
+	return idle.LeaseSweepInterval
 }
 
 // IsShardReady is false in an outage, and while a restored hub grants nothing.

@@ -26,12 +26,6 @@ import (
 
 const (
 	directoryLeaseIdleTime = 3 * time.Second
-	absentLeaseIdleTime    = time.Minute
-	// Above maxIdleLeases, the leases unused for surplusLeaseIdleTime are returned.
-	maxIdleLeases        = 200_000
-	surplusLeaseIdleTime = time.Hour
-	// LeaseSweepInterval is the time between two searches for idle leases.
-	LeaseSweepInterval = 30 * time.Second
 )
 
 // Releaser selects the leases to release.
@@ -50,6 +44,8 @@ type Releaser struct {
 	sets        *filesets.Index
 	readerLocks *readerlocks.Table
 	ordering    *ordering.Order
+
+	sweep sweep
 }
 
 // New returns a Releaser with its collaborators.
@@ -130,40 +126,6 @@ func (r *Releaser) returnOnceIdle(key namespace.Key, held *leaseclient.Lease) {
 			r.leases.ReleaseLeases(r.ListSetLeases(held)...)
 		}
 	}
-}
-
-// ReturnIdleLeases returns the name leases that are more useful to other offices than to this one.
-func (r *Releaser) ReturnIdleLeases() {
-	var idle []leaseclient.Ref
-	ownerNames := map[string][]string{} // by directory ID
-	for _, held := range r.leaseTable.Select(r.shouldReturnLease) {
-		if directoryID := held.Key.DirectoryID; r.config.Patterns.IsOwnerFile(held.Key.Name) {
-			if _, isListed := ownerNames[directoryID]; !isListed {
-				ownerNames[directoryID] = r.listOwnerNames(directoryID, r.config.Patterns.ListCompanions)
-			}
-			if _, isFound := slices.BinarySearch(ownerNames[directoryID], held.Key.Name); isFound {
-				continue
-			}
-		}
-		if r.config.Patterns.GetSetRules().GetLeaseKey(held.Key, nil) != held.Key && r.catalog.Get(held.Key).GetInode() == nil {
-			idle = append(idle, held.Ref) // an absent member leaves its set
-			continue
-		}
-		idle = append(idle, r.ListSetLeases(held)...)
-	}
-	r.leases.ReleaseLeases(idle...)
-}
-
-func (r *Releaser) shouldReturnLease(held *leaseclient.Lease) bool {
-	idleTime := r.monitor.Now() - held.UseTime
-	// Each name is looked up in the catalog once after each use, in the first sweep that could return it.
-	isNewlyIdle := idleTime > absentLeaseIdleTime && held.LookupTime <= held.UseTime
-	isSurplus := held.IsShared && idleTime > SharedLeaseIdleTime || r.leaseTable.Len() > maxIdleLeases && idleTime > surplusLeaseIdleTime
-	if held.Key.Name == "" || !isSurplus && !isNewlyIdle || !r.hub.GetShard(held.Key.DirectoryID).IsConnected() || !r.IsNameIdle(held.Key) {
-		return false
-	}
-	held.LookupTime = r.monitor.Now()
-	return isSurplus || r.catalog.Get(held.Key).GetInode() == nil && !r.isLeaseKeyOfMember(held.Key)
 }
 
 // ReturnLeaseIfIdle releases the lease on key unless something depends on it.
