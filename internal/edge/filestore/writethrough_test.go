@@ -72,7 +72,8 @@ func TestWriterWithoutAStandbyKeepsTheLinkBusyAndTheBacklogShort(t *testing.T) {
 
 func TestUploadReportsItsManifestOneRoundTripBeforeItEnds(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
-		store := openBehind(t, &slowLink{Client: hub, bytesPerSecond: 1 << 20, storeTime: 200 * time.Millisecond})
+		link := &slowLink{Client: hub, bytesPerSecond: 1 << 20, storeTime: 30 * time.Millisecond}
+		store := openBehind(t, link)
 		measureLead := func(seed uint64, size int) (lead time.Duration) {
 			var reported *api.Content
 			var reportTime time.Time
@@ -90,6 +91,9 @@ func TestUploadReportsItsManifestOneRoundTripBeforeItEnds(t *testing.T) {
 		require.Zero(t, measureLead(1, 50_000), "the hub has stored no pack yet")
 		require.Equal(t, roundTripTime, measureLead(2, 50_000))
 		require.Equal(t, roundTripTime, measureLead(3, 5<<20))
+		link.storeTime = 200 * time.Millisecond
+		measureLead(4, 8<<20)
+		require.Zero(t, measureLead(5, 50_000), "the lookup at the hub would cost more")
 	})
 }
 

@@ -12,8 +12,12 @@ import (
 	"leasefs/internal/edge/content"
 )
 
-// maxReportedPackCount bounds the lookups that one upload causes at the hub.
-const maxReportedPackCount = 16
+const (
+	// maxReportedPackCount bounds the lookups that one upload causes at the hub.
+	maxReportedPackCount = 16
+	// A save gains one round trip, and each of its steps may wait behind another save's lookup; see journal/pipelined-write-through.md.
+	waitingStepCount = 4
+)
 
 // packProgress follows one pack to the hub.
 type packProgress struct {
@@ -90,7 +94,7 @@ func (u *upload) reportSent(root *api.Content, onSent content.SentFunc) {
 			return
 		}
 		median, isKnown := u.packer.storeTime.computeMedian()
-		if !isKnown {
+		if !isKnown || median*waitingStepCount > u.config.EstimateLink().RoundTrip {
 			return
 		}
 		select {

@@ -129,6 +129,12 @@ func (r *peakRun) addOpen(o measuredOpen) {
 		// A filer without a standby acknowledges a save only when it has crossed the link.
 		if failureTime := r.getFailureTime(VictimFiler); failureTime != group.Never && (o.OfficeIndex != 0 || o.EndTime < failureTime) {
 			r.env.AddSamples(seriesSaves+" with a standby", o.SaveTime)
+		} else if failureTime != group.Never {
+			changedBytes := o.FileBytes / 100
+			if r.arrivals[o.ArrivalIndex].saveKind == workload.SaveReplaced {
+				changedBytes = o.FileBytes
+			}
+			r.env.AddSamples(seriesSaves+" without a standby, less 1.3 link times", max(o.SaveTime-r.offices[0].ComputeLinkTime(changedBytes)*13/10, 0))
 		}
 	}
 	for _, name := range seriesNames {
