@@ -110,6 +110,7 @@ type ForwardRequest struct {
 	//	*ForwardRequest_ListSubdirectories
 	//	*ForwardRequest_AdvanceSave
 	//	*ForwardRequest_FindOperationId
+	//	*ForwardRequest_AwaitOperationId
 	Body          isForwardRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -406,6 +407,15 @@ func (x *ForwardRequest) GetFindOperationId() string {
 	return ""
 }
 
+func (x *ForwardRequest) GetAwaitOperationId() string {
+	if x != nil {
+		if x, ok := x.Body.(*ForwardRequest_AwaitOperationId); ok {
+			return x.AwaitOperationId
+		}
+	}
+	return ""
+}
+
 type isForwardRequest_Body interface {
 	isForwardRequest_Body()
 }
@@ -498,6 +508,10 @@ type ForwardRequest_FindOperationId struct {
 	FindOperationId string `protobuf:"bytes,161,opt,name=find_operation_id,json=findOperationId,proto3,oneof"`
 }
 
+type ForwardRequest_AwaitOperationId struct {
+	AwaitOperationId string `protobuf:"bytes,162,opt,name=await_operation_id,json=awaitOperationId,proto3,oneof"` // waits until the archive has its outcome
+}
+
 func (*ForwardRequest_Request) isForwardRequest_Body() {}
 
 func (*ForwardRequest_Commit) isForwardRequest_Body() {}
@@ -541,6 +555,8 @@ func (*ForwardRequest_ListSubdirectories) isForwardRequest_Body() {}
 func (*ForwardRequest_AdvanceSave) isForwardRequest_Body() {}
 
 func (*ForwardRequest_FindOperationId) isForwardRequest_Body() {}
+
+func (*ForwardRequest_AwaitOperationId) isForwardRequest_Body() {}
 
 type ForwardResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,7 +1130,7 @@ var File_forward_proto protoreflect.FileDescriptor
 
 const file_forward_proto_rawDesc = "" +
 	"\n" +
-	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xb6\f\n" +
+	"\rforward.proto\x12\aleasefs\x1a\x10collection.proto\x1a\x12documentcopy.proto\x1a\thub.proto\x1a\rlineage.proto\x1a\vshard.proto\x1a\vtypes.proto\"\xe7\f\n" +
 	"\x0eForwardRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -1149,7 +1165,8 @@ const file_forward_proto_rawDesc = "" +
 	"\rcopy_document\x18e \x01(\v2\x19.leasefs.DocumentCopyStepH\x00R\fcopyDocument\x12U\n" +
 	"\x13list_subdirectories\x18f \x01(\v2\".leasefs.ListSubdirectoriesRequestH\x00R\x12listSubdirectories\x127\n" +
 	"\fadvance_save\x18\xa0\x01 \x01(\v2\x11.leasefs.SaveStepH\x00R\vadvanceSave\x12-\n" +
-	"\x11find_operation_id\x18\xa1\x01 \x01(\tH\x00R\x0ffindOperationIdB\x06\n" +
+	"\x11find_operation_id\x18\xa1\x01 \x01(\tH\x00R\x0ffindOperationId\x12/\n" +
+	"\x12await_operation_id\x18\xa2\x01 \x01(\tH\x00R\x10awaitOperationIdB\x06\n" +
 	"\x04body\"\x84\x05\n" +
 	"\x0fForwardResponse\x12\x14\n" +
 	"\x05retry\x18\x01 \x01(\bR\x05retry\x120\n" +
@@ -1324,6 +1341,7 @@ func file_forward_proto_init() {
 		(*ForwardRequest_ListSubdirectories)(nil),
 		(*ForwardRequest_AdvanceSave)(nil),
 		(*ForwardRequest_FindOperationId)(nil),
+		(*ForwardRequest_AwaitOperationId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

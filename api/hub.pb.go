@@ -143,7 +143,7 @@ func (x Mutation_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Mode.Descriptor instead.
 func (Mutation_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39, 0}
+	return file_hub_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Conflict_Cause int32
@@ -204,7 +204,7 @@ func (x Conflict_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Cause.Descriptor instead.
 func (Conflict_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{66, 0}
+	return file_hub_proto_rawDescGZIP(), []int{67, 0}
 }
 
 // HubRequest is the envelope of the control protocol. Any hub node accepts any request, routes it to
@@ -2179,7 +2179,7 @@ func (x *OfficeList) GetClosureCount() uint64 {
 }
 
 // Acquire asks for the lease on key, recalling it if necessary. A name that this lease session already
-// holds is returned with its present fence. After wait, or earlier if there are new chunks to fetch, the
+// holds is returned with its present fence. After wait, the
 // response is pending; a prompt retry keeps the caller's position in the queue. A refusal is the error BUSY.
 type AcquireRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2338,7 +2338,6 @@ type AcquireResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Grants     []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"` // empty if pending, or if a directory lease alone was asked for and is taken
 	Pending    bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Progress   *RecallProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	HasEntries bool                   `protobuf:"varint,50,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"` // a directory lease alone was asked for, and the directory is not empty
 	// The changes in the directory between feed_cursor and the grant of a name. If they are too many, the grants have a feed_position.
 	Entries            []*Entry         `protobuf:"bytes,30,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -2390,13 +2389,6 @@ func (x *AcquireResponse) GetPending() bool {
 		return x.Pending
 	}
 	return false
-}
-
-func (x *AcquireResponse) GetProgress() *RecallProgress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
 }
 
 func (x *AcquireResponse) GetHasEntries() bool {
@@ -2585,6 +2577,8 @@ type LeaseRelease struct {
 	KeepNames     []string               `protobuf:"bytes,3,rep,name=keep_names,json=keepNames,proto3" json:"keep_names,omitempty"`         // directory lease: these stay as name leases, unless excluded
 	IsPartial     bool                   `protobuf:"varint,95,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`       // directory lease: keep_names become name leases, and a later request ends the lease
 	IsTransient   bool                   `protobuf:"varint,96,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"` // the lease has served no edit
+	After         []*CommitRef           `protobuf:"bytes,160,rep,name=after,proto3" json:"after,omitempty"`                                // commits in flight; the request waits until each has an outcome, and else fails without effect
+	IsLost        bool                   `protobuf:"varint,161,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`               // for the filer alone, with after: the hub has taken the lease away meanwhile
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2654,8 +2648,74 @@ func (x *LeaseRelease) GetIsTransient() bool {
 	return false
 }
 
+func (x *LeaseRelease) GetAfter() []*CommitRef {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *LeaseRelease) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+type CommitRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Key           *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // of one of its mutations
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRef) Reset() {
+	*x = CommitRef{}
+	mi := &file_hub_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRef) ProtoMessage() {}
+
+func (x *CommitRef) ProtoReflect() protoreflect.Message {
+	mi := &file_hub_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRef.ProtoReflect.Descriptor instead.
+func (*CommitRef) Descriptor() ([]byte, []int) {
+	return file_hub_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CommitRef) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *CommitRef) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // WaitRecalls is a long poll; an edge keeps two outstanding. A recall goes to one poll at once and is
-// repeated about every second while somebody waits, and sooner after an answer with progress.
+// repeated about every second while somebody waits.
 type WaitRecallsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2666,7 +2726,7 @@ type WaitRecallsRequest struct {
 
 func (x *WaitRecallsRequest) Reset() {
 	*x = WaitRecallsRequest{}
-	mi := &file_hub_proto_msgTypes[24]
+	mi := &file_hub_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2738,7 @@ func (x *WaitRecallsRequest) String() string {
 func (*WaitRecallsRequest) ProtoMessage() {}
 
 func (x *WaitRecallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[24]
+	mi := &file_hub_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2751,7 @@ func (x *WaitRecallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecallsRequest.ProtoReflect.Descriptor instead.
 func (*WaitRecallsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{24}
+	return file_hub_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WaitRecallsRequest) GetShard() uint32 {
@@ -2720,14 +2780,16 @@ type WaitRecallsResponse struct {
 	// Names that this office has handed over, and that are free again without an edit. Each is sent at most once.
 	UneditedKeys []*Key `protobuf:"bytes,121,rep,name=unedited_keys,json=uneditedKeys,proto3" json:"unedited_keys,omitempty"`
 	// Leases that nobody waits for yet. The holder releases the unused ones, and answers with the others. Each is sent at most once.
-	IdleRecalls   []*LeaseRef `protobuf:"bytes,140,rep,name=idle_recalls,json=idleRecalls,proto3" json:"idle_recalls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleRecalls []*LeaseRef `protobuf:"bytes,140,rep,name=idle_recalls,json=idleRecalls,proto3" json:"idle_recalls,omitempty"`
+	// For names whose next holder this office will be: the key, and as the inode only the contents that the holder has uploaded or committed.
+	AwaitedContents []*Entry `protobuf:"bytes,160,rep,name=awaited_contents,json=awaitedContents,proto3" json:"awaited_contents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WaitRecallsResponse) Reset() {
 	*x = WaitRecallsResponse{}
-	mi := &file_hub_proto_msgTypes[25]
+	mi := &file_hub_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2801,7 @@ func (x *WaitRecallsResponse) String() string {
 func (*WaitRecallsResponse) ProtoMessage() {}
 
 func (x *WaitRecallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[25]
+	mi := &file_hub_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2814,7 @@ func (x *WaitRecallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecallsResponse.ProtoReflect.Descriptor instead.
 func (*WaitRecallsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{25}
+	return file_hub_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WaitRecallsResponse) GetRecalls() []*LeaseRef {
@@ -2790,6 +2852,13 @@ func (x *WaitRecallsResponse) GetIdleRecalls() []*LeaseRef {
 	return nil
 }
 
+func (x *WaitRecallsResponse) GetAwaitedContents() []*Entry {
+	if x != nil {
+		return x.AwaitedContents
+	}
+	return nil
+}
+
 // LockNotice tells the holder of a file's name that another office is taking a shared flock on the file.
 type LockNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2802,7 +2871,7 @@ type LockNotice struct {
 
 func (x *LockNotice) Reset() {
 	*x = LockNotice{}
-	mi := &file_hub_proto_msgTypes[26]
+	mi := &file_hub_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2883,7 @@ func (x *LockNotice) String() string {
 func (*LockNotice) ProtoMessage() {}
 
 func (x *LockNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[26]
+	mi := &file_hub_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2896,7 @@ func (x *LockNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockNotice.ProtoReflect.Descriptor instead.
 func (*LockNotice) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{26}
+	return file_hub_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LockNotice) GetLease() *LeaseRef {
@@ -2866,7 +2935,7 @@ type AnswerRecallRequest struct {
 
 func (x *AnswerRecallRequest) Reset() {
 	*x = AnswerRecallRequest{}
-	mi := &file_hub_proto_msgTypes[27]
+	mi := &file_hub_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2947,7 @@ func (x *AnswerRecallRequest) String() string {
 func (*AnswerRecallRequest) ProtoMessage() {}
 
 func (x *AnswerRecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[27]
+	mi := &file_hub_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2960,7 @@ func (x *AnswerRecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecallRequest.ProtoReflect.Descriptor instead.
 func (*AnswerRecallRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{27}
+	return file_hub_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AnswerRecallRequest) GetLease() *LeaseRef {
@@ -2939,7 +3008,7 @@ type RecallProgress struct {
 
 func (x *RecallProgress) Reset() {
 	*x = RecallProgress{}
-	mi := &file_hub_proto_msgTypes[28]
+	mi := &file_hub_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3020,7 @@ func (x *RecallProgress) String() string {
 func (*RecallProgress) ProtoMessage() {}
 
 func (x *RecallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[28]
+	mi := &file_hub_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3033,7 @@ func (x *RecallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallProgress.ProtoReflect.Descriptor instead.
 func (*RecallProgress) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{28}
+	return file_hub_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecallProgress) GetRemainingBytes() uint64 {
@@ -3022,7 +3091,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_hub_proto_msgTypes[29]
+	mi := &file_hub_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3103,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[29]
+	mi := &file_hub_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3116,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{29}
+	return file_hub_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitRequest) GetOperationId() string {
@@ -3142,7 +3211,7 @@ type SavePart struct {
 
 func (x *SavePart) Reset() {
 	*x = SavePart{}
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3223,7 @@ func (x *SavePart) String() string {
 func (*SavePart) ProtoMessage() {}
 
 func (x *SavePart) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[30]
+	mi := &file_hub_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3236,7 @@ func (x *SavePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavePart.ProtoReflect.Descriptor instead.
 func (*SavePart) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{30}
+	return file_hub_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SavePart) GetSaveId() string {
@@ -3208,7 +3277,7 @@ type DecideSaveRequest struct {
 
 func (x *DecideSaveRequest) Reset() {
 	*x = DecideSaveRequest{}
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3289,7 @@ func (x *DecideSaveRequest) String() string {
 func (*DecideSaveRequest) ProtoMessage() {}
 
 func (x *DecideSaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[31]
+	mi := &file_hub_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3302,7 @@ func (x *DecideSaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideSaveRequest.ProtoReflect.Descriptor instead.
 func (*DecideSaveRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{31}
+	return file_hub_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DecideSaveRequest) GetSaveId() string {
@@ -3273,7 +3342,7 @@ type DecideSaveResponse struct {
 
 func (x *DecideSaveResponse) Reset() {
 	*x = DecideSaveResponse{}
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3354,7 @@ func (x *DecideSaveResponse) String() string {
 func (*DecideSaveResponse) ProtoMessage() {}
 
 func (x *DecideSaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[32]
+	mi := &file_hub_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3367,7 @@ func (x *DecideSaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideSaveResponse.ProtoReflect.Descriptor instead.
 func (*DecideSaveResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{32}
+	return file_hub_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DecideSaveResponse) GetCommittedCount() uint32 {
@@ -3319,7 +3388,7 @@ type CopyLimit struct {
 
 func (x *CopyLimit) Reset() {
 	*x = CopyLimit{}
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3400,7 @@ func (x *CopyLimit) String() string {
 func (*CopyLimit) ProtoMessage() {}
 
 func (x *CopyLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[33]
+	mi := &file_hub_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3413,7 @@ func (x *CopyLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyLimit.ProtoReflect.Descriptor instead.
 func (*CopyLimit) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{33}
+	return file_hub_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyLimit) GetDirectoryId() string {
@@ -3390,7 +3459,7 @@ type FileSet struct {
 
 func (x *FileSet) Reset() {
 	*x = FileSet{}
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3471,7 @@ func (x *FileSet) String() string {
 func (*FileSet) ProtoMessage() {}
 
 func (x *FileSet) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[34]
+	mi := &file_hub_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3484,7 @@ func (x *FileSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSet.ProtoReflect.Descriptor instead.
 func (*FileSet) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{34}
+	return file_hub_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FileSet) GetDirectoryId() string {
@@ -3525,7 +3594,7 @@ type SubdirectoryList struct {
 
 func (x *SubdirectoryList) Reset() {
 	*x = SubdirectoryList{}
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3606,7 @@ func (x *SubdirectoryList) String() string {
 func (*SubdirectoryList) ProtoMessage() {}
 
 func (x *SubdirectoryList) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[35]
+	mi := &file_hub_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3619,7 @@ func (x *SubdirectoryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubdirectoryList.ProtoReflect.Descriptor instead.
 func (*SubdirectoryList) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35}
+	return file_hub_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubdirectoryList) GetLinks() []*SubdirectoryList_Link {
@@ -3581,7 +3650,7 @@ type DocumentTree struct {
 
 func (x *DocumentTree) Reset() {
 	*x = DocumentTree{}
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3662,7 @@ func (x *DocumentTree) String() string {
 func (*DocumentTree) ProtoMessage() {}
 
 func (x *DocumentTree) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[36]
+	mi := &file_hub_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3675,7 @@ func (x *DocumentTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentTree.ProtoReflect.Descriptor instead.
 func (*DocumentTree) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{36}
+	return file_hub_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DocumentTree) GetId() string {
@@ -3690,7 +3759,7 @@ type FileSetMember struct {
 
 func (x *FileSetMember) Reset() {
 	*x = FileSetMember{}
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3771,7 @@ func (x *FileSetMember) String() string {
 func (*FileSetMember) ProtoMessage() {}
 
 func (x *FileSetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[37]
+	mi := &file_hub_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3784,7 @@ func (x *FileSetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSetMember.ProtoReflect.Descriptor instead.
 func (*FileSetMember) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{37}
+	return file_hub_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FileSetMember) GetName() string {
@@ -3753,7 +3822,7 @@ type KnownOutcome struct {
 
 func (x *KnownOutcome) Reset() {
 	*x = KnownOutcome{}
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3834,7 @@ func (x *KnownOutcome) String() string {
 func (*KnownOutcome) ProtoMessage() {}
 
 func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[38]
+	mi := &file_hub_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3847,7 @@ func (x *KnownOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownOutcome.ProtoReflect.Descriptor instead.
 func (*KnownOutcome) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{38}
+	return file_hub_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KnownOutcome) GetFirstPosition() uint64 {
@@ -3888,7 +3957,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +3969,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[39]
+	mi := &file_hub_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +3982,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{39}
+	return file_hub_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Mutation) GetKey() *Key {
@@ -4235,7 +4304,7 @@ type SharedSet struct {
 
 func (x *SharedSet) Reset() {
 	*x = SharedSet{}
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4316,7 @@ func (x *SharedSet) String() string {
 func (*SharedSet) ProtoMessage() {}
 
 func (x *SharedSet) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[40]
+	mi := &file_hub_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4329,7 @@ func (x *SharedSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedSet.ProtoReflect.Descriptor instead.
 func (*SharedSet) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{40}
+	return file_hub_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SharedSet) GetKey() *Key {
@@ -4336,7 +4405,7 @@ type PathLimits struct {
 
 func (x *PathLimits) Reset() {
 	*x = PathLimits{}
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4417,7 @@ func (x *PathLimits) String() string {
 func (*PathLimits) ProtoMessage() {}
 
 func (x *PathLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[41]
+	mi := &file_hub_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4430,7 @@ func (x *PathLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLimits.ProtoReflect.Descriptor instead.
 func (*PathLimits) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{41}
+	return file_hub_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PathLimits) GetDirectories() []*Inode {
@@ -4383,7 +4452,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4464,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[42]
+	mi := &file_hub_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4477,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{42}
+	return file_hub_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Resolution) GetConflictId() string {
@@ -4445,7 +4514,7 @@ type ReplacedVersion struct {
 
 func (x *ReplacedVersion) Reset() {
 	*x = ReplacedVersion{}
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4526,7 @@ func (x *ReplacedVersion) String() string {
 func (*ReplacedVersion) ProtoMessage() {}
 
 func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[43]
+	mi := &file_hub_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4539,7 @@ func (x *ReplacedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedVersion.ProtoReflect.Descriptor instead.
 func (*ReplacedVersion) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{43}
+	return file_hub_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplacedVersion) GetVersionId() string {
@@ -4527,7 +4596,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4608,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[44]
+	mi := &file_hub_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4621,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{44}
+	return file_hub_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CommitResponse) GetRejected() bool {
@@ -4589,7 +4658,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4670,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[45]
+	mi := &file_hub_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4683,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{45}
+	return file_hub_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchRequest) GetShard() uint32 {
@@ -4657,7 +4726,7 @@ type MoveVeto struct {
 
 func (x *MoveVeto) Reset() {
 	*x = MoveVeto{}
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4738,7 @@ func (x *MoveVeto) String() string {
 func (*MoveVeto) ProtoMessage() {}
 
 func (x *MoveVeto) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[46]
+	mi := &file_hub_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4751,7 @@ func (x *MoveVeto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVeto.ProtoReflect.Descriptor instead.
 func (*MoveVeto) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{46}
+	return file_hub_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MoveVeto) GetKey() *Key {
@@ -4717,7 +4786,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4798,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[47]
+	mi := &file_hub_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4811,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{47}
+	return file_hub_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchResponse) GetEntries() []*Entry {
@@ -4781,7 +4850,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4862,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[48]
+	mi := &file_hub_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4875,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{48}
+	return file_hub_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FollowRequest) GetCursors() []uint64 {
@@ -4840,7 +4909,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +4921,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[49]
+	mi := &file_hub_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +4934,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{49}
+	return file_hub_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FollowResponse) GetChanges() []*ShardChanges {
@@ -4895,7 +4964,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +4976,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[50]
+	mi := &file_hub_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +4989,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{50}
+	return file_hub_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -4962,7 +5031,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5043,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[51]
+	mi := &file_hub_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5056,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{51}
+	return file_hub_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LookupRequest) GetKey() *Key {
@@ -5014,7 +5083,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5095,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[52]
+	mi := &file_hub_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5108,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{52}
+	return file_hub_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LookupResponse) GetEntry() *Entry {
@@ -5069,7 +5138,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5150,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[53]
+	mi := &file_hub_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5163,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{53}
+	return file_hub_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListRequest) GetDirectories() []*Key {
@@ -5127,7 +5196,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5208,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[54]
+	mi := &file_hub_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5221,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{54}
+	return file_hub_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListResponse) GetPages() []*ListPage {
@@ -5174,7 +5243,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5255,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[55]
+	mi := &file_hub_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5268,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{55}
+	return file_hub_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListPage) GetStart() *Key {
@@ -5249,7 +5318,7 @@ type RemoveDirectoryRequest struct {
 
 func (x *RemoveDirectoryRequest) Reset() {
 	*x = RemoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5330,7 @@ func (x *RemoveDirectoryRequest) String() string {
 func (*RemoveDirectoryRequest) ProtoMessage() {}
 
 func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[56]
+	mi := &file_hub_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5343,7 @@ func (x *RemoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{56}
+	return file_hub_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveDirectoryRequest) GetOperationId() string {
@@ -5353,7 +5422,7 @@ type MoveDirectoryRequest struct {
 
 func (x *MoveDirectoryRequest) Reset() {
 	*x = MoveDirectoryRequest{}
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5434,7 @@ func (x *MoveDirectoryRequest) String() string {
 func (*MoveDirectoryRequest) ProtoMessage() {}
 
 func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[57]
+	mi := &file_hub_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5447,7 @@ func (x *MoveDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MoveDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{57}
+	return file_hub_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MoveDirectoryRequest) GetOperationId() string {
@@ -5439,7 +5508,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5451,7 +5520,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[58]
+	mi := &file_hub_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5464,7 +5533,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{58}
+	return file_hub_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DirectoryResponse) GetEntries() []*Entry {
@@ -5491,7 +5560,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5572,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[59]
+	mi := &file_hub_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5585,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{59}
+	return file_hub_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HistoryRequest) GetKey() *Key {
@@ -5578,7 +5647,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5659,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[60]
+	mi := &file_hub_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5672,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{60}
+	return file_hub_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HistoryResponse) GetVersions() []*Entry {
@@ -5633,7 +5702,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5714,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[61]
+	mi := &file_hub_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5727,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{61}
+	return file_hub_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListLocksRequest) GetKey() *Key {
@@ -5708,7 +5777,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5789,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[62]
+	mi := &file_hub_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5802,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{62}
+	return file_hub_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListLocksResponse) GetLocks() []*Lock {
@@ -5783,7 +5852,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5795,7 +5864,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[63]
+	mi := &file_hub_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5808,7 +5877,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{63}
+	return file_hub_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Lock) GetKey() *Key {
@@ -5899,7 +5968,7 @@ type ListConflictsRequest struct {
 
 func (x *ListConflictsRequest) Reset() {
 	*x = ListConflictsRequest{}
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5911,7 +5980,7 @@ func (x *ListConflictsRequest) String() string {
 func (*ListConflictsRequest) ProtoMessage() {}
 
 func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[64]
+	mi := &file_hub_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5924,7 +5993,7 @@ func (x *ListConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ListConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{64}
+	return file_hub_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListConflictsRequest) GetIncludeResolved() bool {
@@ -5960,7 +6029,7 @@ type ListConflictsResponse struct {
 
 func (x *ListConflictsResponse) Reset() {
 	*x = ListConflictsResponse{}
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5972,7 +6041,7 @@ func (x *ListConflictsResponse) String() string {
 func (*ListConflictsResponse) ProtoMessage() {}
 
 func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[65]
+	mi := &file_hub_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5985,7 +6054,7 @@ func (x *ListConflictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConflictsResponse.ProtoReflect.Descriptor instead.
 func (*ListConflictsResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{65}
+	return file_hub_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListConflictsResponse) GetConflicts() []*Conflict {
@@ -6046,7 +6115,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6058,7 +6127,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[66]
+	mi := &file_hub_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6071,7 +6140,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{66}
+	return file_hub_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Conflict) GetId() string {
@@ -6218,7 +6287,7 @@ type ResolveConflictRequest struct {
 
 func (x *ResolveConflictRequest) Reset() {
 	*x = ResolveConflictRequest{}
-	mi := &file_hub_proto_msgTypes[67]
+	mi := &file_hub_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +6299,7 @@ func (x *ResolveConflictRequest) String() string {
 func (*ResolveConflictRequest) ProtoMessage() {}
 
 func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[67]
+	mi := &file_hub_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +6312,7 @@ func (x *ResolveConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveConflictRequest.ProtoReflect.Descriptor instead.
 func (*ResolveConflictRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{67}
+	return file_hub_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ResolveConflictRequest) GetDirectoryId() string {
@@ -6275,7 +6344,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_hub_proto_msgTypes[68]
+	mi := &file_hub_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6287,7 +6356,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[68]
+	mi := &file_hub_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6300,7 +6369,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{68}
+	return file_hub_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReportUsageRequest) GetMachine() string {
@@ -6348,7 +6417,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_hub_proto_msgTypes[69]
+	mi := &file_hub_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6360,7 +6429,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[69]
+	mi := &file_hub_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6373,7 +6442,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{69}
+	return file_hub_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReportUsageResponse) GetTime() int64 {
@@ -6401,7 +6470,7 @@ type SubdirectoryList_Link struct {
 
 func (x *SubdirectoryList_Link) Reset() {
 	*x = SubdirectoryList_Link{}
-	mi := &file_hub_proto_msgTypes[70]
+	mi := &file_hub_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6413,7 +6482,7 @@ func (x *SubdirectoryList_Link) String() string {
 func (*SubdirectoryList_Link) ProtoMessage() {}
 
 func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_hub_proto_msgTypes[70]
+	mi := &file_hub_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6426,7 +6495,7 @@ func (x *SubdirectoryList_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubdirectoryList_Link.ProtoReflect.Descriptor instead.
 func (*SubdirectoryList_Link) Descriptor() ([]byte, []int) {
-	return file_hub_proto_rawDescGZIP(), []int{35, 0}
+	return file_hub_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *SubdirectoryList_Link) GetDirectoryId() string {
@@ -6666,16 +6735,15 @@ const file_hub_proto_rawDesc = "" +
 	"\x04then\x18\xaa\x01 \x01(\v2\x17.leasefs.AcquireRequestR\x04then\x12\x1d\n" +
 	"\n" +
 	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\x12&\n" +
-	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\xb4\x02\n" +
+	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\x85\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\x123\n" +
-	"\bprogress\x18\x03 \x01(\v2\x17.leasefs.RecallProgressR\bprogress\x12\x1f\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12\x1f\n" +
 	"\vhas_entries\x182 \x01(\bR\n" +
 	"hasEntries\x12(\n" +
 	"\aentries\x18\x1e \x03(\v2\x0e.leasefs.EntryR\aentries\x120\n" +
 	"\x14is_directory_removed\x18< \x01(\bR\x12isDirectoryRemoved\x12-\n" +
-	"\x04then\x18\xaa\x01 \x01(\v2\x18.leasefs.AcquireResponseR\x04then\"\x81\x02\n" +
+	"\x04then\x18\xaa\x01 \x01(\v2\x18.leasefs.AcquireResponseR\x04thenJ\x04\b\x03\x10\x04\"\x81\x02\n" +
 	"\x05Grant\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12$\n" +
@@ -6688,7 +6756,7 @@ const file_hub_proto_rawDesc = "" +
 	"\rfeed_position\x18\x06 \x01(\x04R\ffeedPosition\x12!\n" +
 	"\fformer_fence\x182 \x01(\x04R\vformerFence\"?\n" +
 	"\x0eReleaseRequest\x12-\n" +
-	"\x06leases\x18\x01 \x03(\v2\x15.leasefs.LeaseReleaseR\x06leases\"\xa5\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2\x15.leasefs.LeaseReleaseR\x06leases\"\xea\x01\n" +
 	"\fLeaseRelease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1d\n" +
@@ -6696,16 +6764,22 @@ const file_hub_proto_rawDesc = "" +
 	"keep_names\x18\x03 \x03(\tR\tkeepNames\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18_ \x01(\bR\tisPartial\x12!\n" +
-	"\fis_transient\x18` \x01(\bR\visTransient\">\n" +
+	"\fis_transient\x18` \x01(\bR\visTransient\x12)\n" +
+	"\x05after\x18\xa0\x01 \x03(\v2\x12.leasefs.CommitRefR\x05after\x12\x18\n" +
+	"\ais_lost\x18\xa1\x01 \x01(\bR\x06isLost\"N\n" +
+	"\tCommitRef\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1e\n" +
+	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\">\n" +
 	"\x12WaitRecallsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\x94\x02\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xd0\x02\n" +
 	"\x13WaitRecallsResponse\x12+\n" +
 	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\x12.\n" +
 	"\x13burst_directory_ids\x18\x02 \x03(\tR\x11burstDirectoryIds\x126\n" +
 	"\flock_notices\x18x \x03(\v2\x13.leasefs.LockNoticeR\vlockNotices\x121\n" +
 	"\runedited_keys\x18y \x03(\v2\f.leasefs.KeyR\funeditedKeys\x125\n" +
-	"\fidle_recalls\x18\x8c\x01 \x03(\v2\x11.leasefs.LeaseRefR\vidleRecalls\"^\n" +
+	"\fidle_recalls\x18\x8c\x01 \x03(\v2\x11.leasefs.LeaseRefR\vidleRecalls\x12:\n" +
+	"\x10awaited_contents\x18\xa0\x01 \x03(\v2\x0e.leasefs.EntryR\x0fawaitedContents\"^\n" +
 	"\n" +
 	"LockNotice\x12'\n" +
 	"\x05lease\x18\x01 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x0e\n" +
@@ -7057,7 +7131,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -7086,68 +7160,69 @@ var file_hub_proto_goTypes = []any{
 	(*Grant)(nil),                  // 24: leasefs.Grant
 	(*ReleaseRequest)(nil),         // 25: leasefs.ReleaseRequest
 	(*LeaseRelease)(nil),           // 26: leasefs.LeaseRelease
-	(*WaitRecallsRequest)(nil),     // 27: leasefs.WaitRecallsRequest
-	(*WaitRecallsResponse)(nil),    // 28: leasefs.WaitRecallsResponse
-	(*LockNotice)(nil),             // 29: leasefs.LockNotice
-	(*AnswerRecallRequest)(nil),    // 30: leasefs.AnswerRecallRequest
-	(*RecallProgress)(nil),         // 31: leasefs.RecallProgress
-	(*CommitRequest)(nil),          // 32: leasefs.CommitRequest
-	(*SavePart)(nil),               // 33: leasefs.SavePart
-	(*DecideSaveRequest)(nil),      // 34: leasefs.DecideSaveRequest
-	(*DecideSaveResponse)(nil),     // 35: leasefs.DecideSaveResponse
-	(*CopyLimit)(nil),              // 36: leasefs.CopyLimit
-	(*FileSet)(nil),                // 37: leasefs.FileSet
-	(*SubdirectoryList)(nil),       // 38: leasefs.SubdirectoryList
-	(*DocumentTree)(nil),           // 39: leasefs.DocumentTree
-	(*FileSetMember)(nil),          // 40: leasefs.FileSetMember
-	(*KnownOutcome)(nil),           // 41: leasefs.KnownOutcome
-	(*Mutation)(nil),               // 42: leasefs.Mutation
-	(*SharedSet)(nil),              // 43: leasefs.SharedSet
-	(*PathLimits)(nil),             // 44: leasefs.PathLimits
-	(*Resolution)(nil),             // 45: leasefs.Resolution
-	(*ReplacedVersion)(nil),        // 46: leasefs.ReplacedVersion
-	(*CommitResponse)(nil),         // 47: leasefs.CommitResponse
-	(*WatchRequest)(nil),           // 48: leasefs.WatchRequest
-	(*MoveVeto)(nil),               // 49: leasefs.MoveVeto
-	(*WatchResponse)(nil),          // 50: leasefs.WatchResponse
-	(*FollowRequest)(nil),          // 51: leasefs.FollowRequest
-	(*FollowResponse)(nil),         // 52: leasefs.FollowResponse
-	(*ShardChanges)(nil),           // 53: leasefs.ShardChanges
-	(*LookupRequest)(nil),          // 54: leasefs.LookupRequest
-	(*LookupResponse)(nil),         // 55: leasefs.LookupResponse
-	(*ListRequest)(nil),            // 56: leasefs.ListRequest
-	(*ListResponse)(nil),           // 57: leasefs.ListResponse
-	(*ListPage)(nil),               // 58: leasefs.ListPage
-	(*RemoveDirectoryRequest)(nil), // 59: leasefs.RemoveDirectoryRequest
-	(*MoveDirectoryRequest)(nil),   // 60: leasefs.MoveDirectoryRequest
-	(*DirectoryResponse)(nil),      // 61: leasefs.DirectoryResponse
-	(*HistoryRequest)(nil),         // 62: leasefs.HistoryRequest
-	(*HistoryResponse)(nil),        // 63: leasefs.HistoryResponse
-	(*ListLocksRequest)(nil),       // 64: leasefs.ListLocksRequest
-	(*ListLocksResponse)(nil),      // 65: leasefs.ListLocksResponse
-	(*Lock)(nil),                   // 66: leasefs.Lock
-	(*ListConflictsRequest)(nil),   // 67: leasefs.ListConflictsRequest
-	(*ListConflictsResponse)(nil),  // 68: leasefs.ListConflictsResponse
-	(*Conflict)(nil),               // 69: leasefs.Conflict
-	(*ResolveConflictRequest)(nil), // 70: leasefs.ResolveConflictRequest
-	(*ReportUsageRequest)(nil),     // 71: leasefs.ReportUsageRequest
-	(*ReportUsageResponse)(nil),    // 72: leasefs.ReportUsageResponse
-	(*SubdirectoryList_Link)(nil),  // 73: leasefs.SubdirectoryList.Link
-	(*RegistryRequest)(nil),        // 74: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 75: leasefs.ConfirmArchiveRequest
-	(*InspectRequest)(nil),         // 76: leasefs.InspectRequest
-	(*Key)(nil),                    // 77: leasefs.Key
-	(*ReferenceList)(nil),          // 78: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 79: leasefs.FirmSettings
-	(*RegistryResponse)(nil),       // 80: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 81: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 82: leasefs.InspectResponse
-	(*User)(nil),                   // 83: leasefs.User
-	(*Entry)(nil),                  // 84: leasefs.Entry
-	(*Content)(nil),                // 85: leasefs.Content
-	(*Inode)(nil),                  // 86: leasefs.Inode
-	(*Move)(nil),                   // 87: leasefs.Move
-	(*ListFilter)(nil),             // 88: leasefs.ListFilter
+	(*CommitRef)(nil),              // 27: leasefs.CommitRef
+	(*WaitRecallsRequest)(nil),     // 28: leasefs.WaitRecallsRequest
+	(*WaitRecallsResponse)(nil),    // 29: leasefs.WaitRecallsResponse
+	(*LockNotice)(nil),             // 30: leasefs.LockNotice
+	(*AnswerRecallRequest)(nil),    // 31: leasefs.AnswerRecallRequest
+	(*RecallProgress)(nil),         // 32: leasefs.RecallProgress
+	(*CommitRequest)(nil),          // 33: leasefs.CommitRequest
+	(*SavePart)(nil),               // 34: leasefs.SavePart
+	(*DecideSaveRequest)(nil),      // 35: leasefs.DecideSaveRequest
+	(*DecideSaveResponse)(nil),     // 36: leasefs.DecideSaveResponse
+	(*CopyLimit)(nil),              // 37: leasefs.CopyLimit
+	(*FileSet)(nil),                // 38: leasefs.FileSet
+	(*SubdirectoryList)(nil),       // 39: leasefs.SubdirectoryList
+	(*DocumentTree)(nil),           // 40: leasefs.DocumentTree
+	(*FileSetMember)(nil),          // 41: leasefs.FileSetMember
+	(*KnownOutcome)(nil),           // 42: leasefs.KnownOutcome
+	(*Mutation)(nil),               // 43: leasefs.Mutation
+	(*SharedSet)(nil),              // 44: leasefs.SharedSet
+	(*PathLimits)(nil),             // 45: leasefs.PathLimits
+	(*Resolution)(nil),             // 46: leasefs.Resolution
+	(*ReplacedVersion)(nil),        // 47: leasefs.ReplacedVersion
+	(*CommitResponse)(nil),         // 48: leasefs.CommitResponse
+	(*WatchRequest)(nil),           // 49: leasefs.WatchRequest
+	(*MoveVeto)(nil),               // 50: leasefs.MoveVeto
+	(*WatchResponse)(nil),          // 51: leasefs.WatchResponse
+	(*FollowRequest)(nil),          // 52: leasefs.FollowRequest
+	(*FollowResponse)(nil),         // 53: leasefs.FollowResponse
+	(*ShardChanges)(nil),           // 54: leasefs.ShardChanges
+	(*LookupRequest)(nil),          // 55: leasefs.LookupRequest
+	(*LookupResponse)(nil),         // 56: leasefs.LookupResponse
+	(*ListRequest)(nil),            // 57: leasefs.ListRequest
+	(*ListResponse)(nil),           // 58: leasefs.ListResponse
+	(*ListPage)(nil),               // 59: leasefs.ListPage
+	(*RemoveDirectoryRequest)(nil), // 60: leasefs.RemoveDirectoryRequest
+	(*MoveDirectoryRequest)(nil),   // 61: leasefs.MoveDirectoryRequest
+	(*DirectoryResponse)(nil),      // 62: leasefs.DirectoryResponse
+	(*HistoryRequest)(nil),         // 63: leasefs.HistoryRequest
+	(*HistoryResponse)(nil),        // 64: leasefs.HistoryResponse
+	(*ListLocksRequest)(nil),       // 65: leasefs.ListLocksRequest
+	(*ListLocksResponse)(nil),      // 66: leasefs.ListLocksResponse
+	(*Lock)(nil),                   // 67: leasefs.Lock
+	(*ListConflictsRequest)(nil),   // 68: leasefs.ListConflictsRequest
+	(*ListConflictsResponse)(nil),  // 69: leasefs.ListConflictsResponse
+	(*Conflict)(nil),               // 70: leasefs.Conflict
+	(*ResolveConflictRequest)(nil), // 71: leasefs.ResolveConflictRequest
+	(*ReportUsageRequest)(nil),     // 72: leasefs.ReportUsageRequest
+	(*ReportUsageResponse)(nil),    // 73: leasefs.ReportUsageResponse
+	(*SubdirectoryList_Link)(nil),  // 74: leasefs.SubdirectoryList.Link
+	(*RegistryRequest)(nil),        // 75: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 76: leasefs.ConfirmArchiveRequest
+	(*InspectRequest)(nil),         // 77: leasefs.InspectRequest
+	(*Key)(nil),                    // 78: leasefs.Key
+	(*ReferenceList)(nil),          // 79: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 80: leasefs.FirmSettings
+	(*RegistryResponse)(nil),       // 81: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 82: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 83: leasefs.InspectResponse
+	(*User)(nil),                   // 84: leasefs.User
+	(*Entry)(nil),                  // 85: leasefs.Entry
+	(*Content)(nil),                // 86: leasefs.Content
+	(*Inode)(nil),                  // 87: leasefs.Inode
+	(*Move)(nil),                   // 88: leasefs.Move
+	(*ListFilter)(nil),             // 89: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -7155,168 +7230,170 @@ var file_hub_proto_depIdxs = []int32{
 	16,  // 2: leasefs.HubRequest.heartbeat:type_name -> leasefs.HeartbeatRequest
 	22,  // 3: leasefs.HubRequest.acquire:type_name -> leasefs.AcquireRequest
 	25,  // 4: leasefs.HubRequest.release:type_name -> leasefs.ReleaseRequest
-	27,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
-	30,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
-	32,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
-	48,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
-	51,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
-	54,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
-	56,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
-	59,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
-	60,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
-	62,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
-	64,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
-	67,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
-	70,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	74,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	75,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	28,  // 5: leasefs.HubRequest.wait_recalls:type_name -> leasefs.WaitRecallsRequest
+	31,  // 6: leasefs.HubRequest.answer_recall:type_name -> leasefs.AnswerRecallRequest
+	33,  // 7: leasefs.HubRequest.commit:type_name -> leasefs.CommitRequest
+	49,  // 8: leasefs.HubRequest.watch:type_name -> leasefs.WatchRequest
+	52,  // 9: leasefs.HubRequest.follow:type_name -> leasefs.FollowRequest
+	55,  // 10: leasefs.HubRequest.lookup:type_name -> leasefs.LookupRequest
+	57,  // 11: leasefs.HubRequest.list:type_name -> leasefs.ListRequest
+	60,  // 12: leasefs.HubRequest.remove_directory:type_name -> leasefs.RemoveDirectoryRequest
+	61,  // 13: leasefs.HubRequest.move_directory:type_name -> leasefs.MoveDirectoryRequest
+	63,  // 14: leasefs.HubRequest.history:type_name -> leasefs.HistoryRequest
+	65,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
+	68,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
+	71,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
+	75,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	76,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
 	12,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
-	71,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
-	76,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
-	77,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
-	78,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
-	79,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
-	34,  // 26: leasefs.HubRequest.decide_save:type_name -> leasefs.DecideSaveRequest
+	72,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
+	77,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
+	78,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
+	79,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
+	80,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
+	35,  // 26: leasefs.HubRequest.decide_save:type_name -> leasefs.DecideSaveRequest
 	5,   // 27: leasefs.HubResponse.error:type_name -> leasefs.HubError
 	8,   // 28: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
 	11,  // 29: leasefs.HubResponse.open_session:type_name -> leasefs.OpenSessionResponse
 	19,  // 30: leasefs.HubResponse.heartbeat:type_name -> leasefs.HeartbeatResponse
 	23,  // 31: leasefs.HubResponse.acquire:type_name -> leasefs.AcquireResponse
-	28,  // 32: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
-	47,  // 33: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
-	50,  // 34: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
-	52,  // 35: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
-	55,  // 36: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
-	57,  // 37: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
-	61,  // 38: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
-	63,  // 39: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
-	65,  // 40: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
-	68,  // 41: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	80,  // 42: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	81,  // 43: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	29,  // 32: leasefs.HubResponse.wait_recalls:type_name -> leasefs.WaitRecallsResponse
+	48,  // 33: leasefs.HubResponse.commit:type_name -> leasefs.CommitResponse
+	51,  // 34: leasefs.HubResponse.watch:type_name -> leasefs.WatchResponse
+	53,  // 35: leasefs.HubResponse.follow:type_name -> leasefs.FollowResponse
+	56,  // 36: leasefs.HubResponse.lookup:type_name -> leasefs.LookupResponse
+	58,  // 37: leasefs.HubResponse.list:type_name -> leasefs.ListResponse
+	62,  // 38: leasefs.HubResponse.directory:type_name -> leasefs.DirectoryResponse
+	64,  // 39: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
+	66,  // 40: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
+	69,  // 41: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
+	81,  // 42: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	82,  // 43: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
 	14,  // 44: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
-	72,  // 45: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	82,  // 46: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	78,  // 47: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
-	35,  // 48: leasefs.HubResponse.decide_save:type_name -> leasefs.DecideSaveResponse
+	73,  // 45: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
+	83,  // 46: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	79,  // 47: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	36,  // 48: leasefs.HubResponse.decide_save:type_name -> leasefs.DecideSaveResponse
 	0,   // 49: leasefs.HubError.code:type_name -> leasefs.HubError.Code
 	6,   // 50: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	83,  // 51: leasefs.Refusal.user:type_name -> leasefs.User
+	84,  // 51: leasefs.Refusal.user:type_name -> leasefs.User
 	15,  // 52: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
 	24,  // 53: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
 	10,  // 54: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
 	13,  // 55: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	77,  // 56: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	78,  // 56: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
 	24,  // 57: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	77,  // 58: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	78,  // 58: leasefs.LeaseRef.key:type_name -> leasefs.Key
 	17,  // 59: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
 	18,  // 60: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	77,  // 61: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	77,  // 62: leasefs.OpenFile.key:type_name -> leasefs.Key
-	83,  // 63: leasefs.OpenFile.user:type_name -> leasefs.User
+	78,  // 61: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	78,  // 62: leasefs.OpenFile.key:type_name -> leasefs.Key
+	84,  // 63: leasefs.OpenFile.user:type_name -> leasefs.User
 	20,  // 64: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
 	5,   // 65: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
 	21,  // 66: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
 	10,  // 67: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	77,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	83,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	78,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	84,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
 	22,  // 70: leasefs.AcquireRequest.then:type_name -> leasefs.AcquireRequest
 	24,  // 71: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	31,  // 72: leasefs.AcquireResponse.progress:type_name -> leasefs.RecallProgress
-	84,  // 73: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
-	23,  // 74: leasefs.AcquireResponse.then:type_name -> leasefs.AcquireResponse
-	77,  // 75: leasefs.Grant.key:type_name -> leasefs.Key
-	84,  // 76: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 77: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	77,  // 78: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	15,  // 79: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	29,  // 80: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	77,  // 81: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
-	15,  // 82: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
-	15,  // 83: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 84: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 85: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	31,  // 86: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	85,  // 87: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	42,  // 88: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	41,  // 89: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	37,  // 90: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	36,  // 91: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	42,  // 92: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
-	33,  // 93: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
-	15,  // 94: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
-	15,  // 95: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
-	86,  // 96: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	40,  // 97: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	84,  // 98: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	39,  // 99: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	38,  // 100: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	73,  // 101: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	84,  // 102: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	83,  // 103: leasefs.DocumentTree.user:type_name -> leasefs.User
-	77,  // 104: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	77,  // 105: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	77,  // 106: leasefs.Mutation.key:type_name -> leasefs.Key
-	86,  // 107: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	83,  // 108: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 109: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	46,  // 110: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	45,  // 111: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	77,  // 112: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	87,  // 113: leasefs.Mutation.moves:type_name -> leasefs.Move
-	44,  // 114: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	43,  // 115: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	86,  // 116: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	77,  // 117: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	77,  // 118: leasefs.SharedSet.key:type_name -> leasefs.Key
-	86,  // 119: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	84,  // 120: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	84,  // 121: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	49,  // 122: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	77,  // 123: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 124: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	84,  // 125: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	53,  // 126: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	84,  // 127: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	77,  // 128: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	84,  // 129: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	77,  // 130: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	77,  // 131: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	58,  // 132: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	77,  // 133: leasefs.ListPage.start:type_name -> leasefs.Key
-	84,  // 134: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 135: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	83,  // 136: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 137: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 138: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 139: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	83,  // 140: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 141: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	84,  // 142: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	77,  // 143: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	84,  // 144: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	77,  // 145: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	88,  // 146: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	66,  // 147: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	77,  // 148: leasefs.Lock.key:type_name -> leasefs.Key
-	83,  // 149: leasefs.Lock.user:type_name -> leasefs.User
-	83,  // 150: leasefs.Lock.waiters:type_name -> leasefs.User
-	31,  // 151: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	88,  // 152: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	69,  // 153: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	77,  // 154: leasefs.Conflict.original:type_name -> leasefs.Key
-	77,  // 155: leasefs.Conflict.copy:type_name -> leasefs.Key
-	83,  // 156: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 157: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	84,  // 158: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	84,  // 159: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	84,  // 160: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	85,  // 161: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	162, // [162:162] is the sub-list for method output_type
-	162, // [162:162] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	85,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	23,  // 73: leasefs.AcquireResponse.then:type_name -> leasefs.AcquireResponse
+	78,  // 74: leasefs.Grant.key:type_name -> leasefs.Key
+	85,  // 75: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 76: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	78,  // 77: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	27,  // 78: leasefs.LeaseRelease.after:type_name -> leasefs.CommitRef
+	78,  // 79: leasefs.CommitRef.key:type_name -> leasefs.Key
+	15,  // 80: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	30,  // 81: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	78,  // 82: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	15,  // 83: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
+	85,  // 84: leasefs.WaitRecallsResponse.awaited_contents:type_name -> leasefs.Entry
+	15,  // 85: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 86: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 87: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	32,  // 88: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	86,  // 89: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	43,  // 90: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	42,  // 91: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	38,  // 92: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	37,  // 93: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	43,  // 94: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	34,  // 95: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
+	15,  // 96: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
+	15,  // 97: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
+	87,  // 98: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	41,  // 99: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	85,  // 100: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	40,  // 101: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	39,  // 102: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	74,  // 103: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	85,  // 104: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	84,  // 105: leasefs.DocumentTree.user:type_name -> leasefs.User
+	78,  // 106: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	78,  // 107: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	78,  // 108: leasefs.Mutation.key:type_name -> leasefs.Key
+	87,  // 109: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	84,  // 110: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 111: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	47,  // 112: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	46,  // 113: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	78,  // 114: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	88,  // 115: leasefs.Mutation.moves:type_name -> leasefs.Move
+	45,  // 116: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	44,  // 117: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	87,  // 118: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	78,  // 119: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	78,  // 120: leasefs.SharedSet.key:type_name -> leasefs.Key
+	87,  // 121: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	85,  // 122: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	85,  // 123: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	50,  // 124: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	78,  // 125: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 126: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	85,  // 127: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	54,  // 128: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	85,  // 129: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	78,  // 130: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	85,  // 131: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	78,  // 132: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	78,  // 133: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	59,  // 134: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	78,  // 135: leasefs.ListPage.start:type_name -> leasefs.Key
+	85,  // 136: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 137: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	84,  // 138: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 139: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 140: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 141: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	84,  // 142: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 143: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	85,  // 144: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	78,  // 145: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	85,  // 146: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	78,  // 147: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	89,  // 148: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	67,  // 149: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	78,  // 150: leasefs.Lock.key:type_name -> leasefs.Key
+	84,  // 151: leasefs.Lock.user:type_name -> leasefs.User
+	84,  // 152: leasefs.Lock.waiters:type_name -> leasefs.User
+	32,  // 153: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	89,  // 154: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	70,  // 155: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	78,  // 156: leasefs.Conflict.original:type_name -> leasefs.Key
+	78,  // 157: leasefs.Conflict.copy:type_name -> leasefs.Key
+	84,  // 158: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 159: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	85,  // 160: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	85,  // 161: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	85,  // 162: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	86,  // 163: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	164, // [164:164] is the sub-list for method output_type
+	164, // [164:164] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -7362,15 +7439,15 @@ func file_hub_proto_init() {
 	}
 	file_hub_proto_msgTypes[10].OneofWrappers = []any{}
 	file_hub_proto_msgTypes[14].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[34].OneofWrappers = []any{}
-	file_hub_proto_msgTypes[42].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[35].OneofWrappers = []any{}
+	file_hub_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

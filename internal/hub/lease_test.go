@@ -64,27 +64,8 @@ func TestRefusalNamesUserAndLocksListWaiters(t *testing.T) {
 		leeds.uploading[key], leeds.progress = true, &api.RecallProgress{RemainingBytes: 1000}
 		response := perth.mustCall(perth.newAcquire(key, 10*time.Second)).Acquire
 		require.True(t, response.Pending)
-		require.EqualValues(t, 1000, response.Progress.RemainingBytes)
+		require.EqualValues(t, 1000, listLocks(false)[0].Progress.RemainingBytes)
 		require.Equal(t, "perth", listLocks(false)[0].Waiters[0].Office)
-	})
-}
-
-func TestWaiterHearsOfUploadedChunksAtOnceExceptNearTheEnd(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(c *testCluster) {
-		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
-		leeds.writeFile(planKey)
-		leeds.uploading[planKey] = true
-		measureWait := func(uploadedBytes, remainingBytes uint64) time.Duration {
-			leeds.progress = &api.RecallProgress{RemainingBytes: remainingBytes, Partial: &api.Content{Size: uploadedBytes}}
-			return c.measure(func() {
-				require.Equal(t, uploadedBytes, perth.mustCall(perth.newAcquire(planKey, 2*time.Second)).Acquire.Progress.Partial.Size)
-			})
-		}
-		require.Less(t, measureWait(10<<20, 30<<20), 500*time.Millisecond)
-		require.Less(t, measureWait(20<<20, 20<<20), 500*time.Millisecond)
-		require.Greater(t, measureWait(20<<20, 20<<20), 2*time.Second)
-		require.Greater(t, measureWait(39<<20, 1<<20), 2*time.Second)
 	})
 }
 

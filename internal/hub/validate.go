@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/access"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/profile"
 	"leasefs/internal/hub/shard"
@@ -282,6 +283,11 @@ func (v *validator) checkRelease(leases []*api.LeaseRelease) {
 	for _, release := range leases {
 		directoryID := release.GetKey().GetDirectoryId()
 		v.checkKey(release.Key)
+		v.checkCount("the number of commits in after", len(release.GetAfter()), 0, lease.MaxAwaitedCommits)
+		for _, commit := range release.GetAfter() {
+			v.checkID("operation_id", commit.GetOperationId())
+			v.checkNameKey(commit.GetKey())
+		}
 		v.checkNames("keep_names", directoryID, release.KeepNames, maxListItems)
 		v.require(namespace.SelectShard(directoryID, v.shardCount) == namespace.SelectShard(leases[0].GetKey().GetDirectoryId(), v.shardCount),
 			"the leases belong to more than one shard")

@@ -24,8 +24,6 @@ type Waiter struct {
 	Successor *api.Successor
 	Grants    []*api.Grant // set when a release has granted Successor
 	Refusal   *api.Refusal // set when the holder has refused
-	// ReportedBytes is the size of the holder's partial upload that the waiter has been told of.
-	ReportedBytes uint64
 
 	requestCount int
 	graceEnd     time.Duration

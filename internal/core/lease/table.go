@@ -131,3 +131,6 @@ func Release(table Table, key namespace.Key, holder Holder, fence uint64, keepNa
 	table.DeleteLease(key, holder)
 	return true
 }
+
+// MaxAwaitedCommits bounds api.LeaseRelease.After.
+const MaxAwaitedCommits = 8

@@ -1,6 +1,7 @@
 package leaseclient
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,12 +13,38 @@ import (
 	"leasefs/internal/edge/replica"
 )
 
+// releaseState describes a release that the hub has not acknowledged.
+type releaseState struct {
+	followsCommit, isLost bool // see api.LeaseRelease
+}
+
+func getReleaseState(release *api.LeaseRelease) releaseState {
+	return releaseState{len(release.GetAfter()) > 0, release.GetIsLost()}
+}
+
+// CanCommitWith reports whether the office has ref, or has released it only for the time after its commits.
+func (t *Table) CanCommitWith(ref Ref) bool {
+	state := t.released[ref.Key.DirectoryID][ref]
+	return t.IsHeld(ref) || state.followsCommit && !state.isLost
+}
+
+// markLost returns the write that ends CanCommitWith for ref, whose release follows a commit.
+func (t *Table) markLost(ref Ref) replica.Record {
+	release := replica.Load[api.LeaseRelease](t.store, formatReleasedKey(ref))
+	release.IsLost = true
+	t.released[ref.Key.DirectoryID][ref] = getReleaseState(release)
+	return replica.NewRecord(formatReleasedKey(ref), release)
+}
+
 func formatReleasedKey(ref Ref) string {
 	return fmt.Sprintf("%s%s/%d", releasedPrefix, ref.Key, ref.Fence)
 }
 
 // IsReleased reports whether ref has a release that the hub has not acknowledged.
-func (t *Table) IsReleased(ref Ref) bool { return t.released[ref.Key.DirectoryID][ref] }
+func (t *Table) IsReleased(ref Ref) bool {
+	_, isReleased := t.released[ref.Key.DirectoryID][ref]
+	return isReleased
+}
 
 // ListReleased returns the unacknowledged releases of a directory in no particular order.
 func (t *Table) ListReleased(directoryID string) []Ref {
@@ -32,24 +59,48 @@ func (t *Table) CountReleased() (count int) {
 	return count
 }
 
-// HasReleased reports whether a directory for which isSelected is true has an unacknowledged release.
-func (t *Table) HasReleased(isSelected func(directoryID string) bool) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(t.released)), isSelected)
+// SelectReleased returns, in key order, the unacknowledged releases that follow a commit, or else the others, in the directories
+// for which isSelected is true.
+func (t *Table) SelectReleased(followsCommit bool, isSelected func(directoryID string) bool) (selected []Ref) {
+	for directoryID, refs := range t.released {
+		if !isSelected(directoryID) {
+			continue
+		}
+		for ref, state := range refs {
+			if state.followsCommit == followsCommit {
+				selected = append(selected, ref)
+			}
+		}
+	}
+	slices.SortFunc(selected, func(a, b Ref) int { return cmp.Or(a.Key.Compare(b.Key), cmp.Compare(a.Fence, b.Fence)) })
+	return selected
 }
 
 // Release gives up fences for good, whether or not the table has them. It returns the new releases, which
 // may be sent once position is durable in two places.
 func (t *Table) Release(refs ...Ref) (releases []*api.LeaseRelease, position uint64) {
+	return t.ReleaseAfter(nil, refs...)
+}
+
+// ReleaseAfter is Release for leases that the hub must keep until commits have their outcomes.
+func (t *Table) ReleaseAfter(commits []*api.CommitRef, refs ...Ref) (releases []*api.LeaseRelease, position uint64) {
 	var writes []replica.Record
 	for _, ref := range refs {
 		if t.IsReleased(ref) {
 			continue
 		}
-		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence, IsTransient: t.transient[ref.Key] != nil && t.IsHeld(ref)}
+		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence, IsTransient: t.transient[ref.Key] != nil && t.IsHeld(ref), After: commits}
 		for _, held := range t.listImplicit(ref) {
 			release.KeepNames = append(release.KeepNames, held.Key.Name)
 		}
-		setNested(t.released, ref.Key.DirectoryID, ref, true)
+		if ref.Key.Name == "" { // a commit in flight may still need the directory lease's fence
+			for _, other := range t.SelectReleased(true, func(directoryID string) bool { return directoryID == ref.Key.DirectoryID }) {
+				if other.Fence == ref.Fence && other != ref {
+					release.KeepNames = append(release.KeepNames, other.Key.Name)
+				}
+			}
+		}
+		setNested(t.released, ref.Key.DirectoryID, ref, getReleaseState(release))
 		releases = append(releases, release)
 		writes = append(append(writes, t.drop(ref)...), replica.NewRecord(formatReleasedKey(ref), release))
 	}
@@ -91,7 +142,7 @@ func SplitReleases(releases []*api.LeaseRelease, maxBytes int) (requests []*api.
 	const nameOverheadBytes = 4
 	current, byteCount := &api.ReleaseRequest{}, 0
 	for _, release := range releases {
-		part := &api.LeaseRelease{Key: release.GetKey(), Fence: release.GetFence(), IsTransient: release.GetIsTransient()}
+		part := &api.LeaseRelease{Key: release.GetKey(), Fence: release.GetFence(), IsTransient: release.GetIsTransient(), After: release.GetAfter()}
 		current.Leases, byteCount = append(current.Leases, part), byteCount+proto.Size(part)
 		for _, name := range release.GetKeepNames() {
 			if byteCount >= maxBytes {

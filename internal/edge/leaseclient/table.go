@@ -98,15 +98,15 @@ type Table struct {
 	directoryLeases map[string]*Lease
 	leaseCount      int
 	transient       map[namespace.Key]*Lease
-	exclusions      map[string]map[string]bool // by directory ID, then name
-	released        map[string]map[Ref]bool    // by directory ID
+	exclusions      map[string]map[string]bool      // by directory ID, then name
+	released        map[string]map[Ref]releaseState // by directory ID
 }
 
 // Load returns the table in store, and the releases that the hub has not acknowledged.
 func Load(store replica.Store, now time.Duration) (table *Table, releases []*api.LeaseRelease) {
 	table = &Table{
 		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
-		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]bool{}, transient: map[namespace.Key]*Lease{},
+		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]releaseState{}, transient: map[namespace.Key]*Lease{},
 	}
 	replica.ScanPrefix(store, heldPrefix, func(record replica.Record) {
 		held := replica.Decode[api.HeldLease](record)
@@ -121,7 +121,7 @@ func Load(store replica.Store, now time.Duration) (table *Table, releases []*api
 	})
 	replica.ScanPrefix(store, releasedPrefix, func(record replica.Record) {
 		release := replica.Decode[api.LeaseRelease](record)
-		setNested(table.released, release.GetKey().GetDirectoryId(), DecodeRef(release), true)
+		setNested(table.released, release.GetKey().GetDirectoryId(), DecodeRef(release), getReleaseState(release))
 		releases = append(releases, release)
 	})
 	return table, releases
@@ -316,6 +316,11 @@ func (t *Table) Revoke(ref Ref) {
 	for _, held := range t.listImplicit(ref) {
 		writes = append(writes, t.drop(held.Ref)...)
 	}
+	for _, released := range t.SelectReleased(true, func(directoryID string) bool { return directoryID == ref.Key.DirectoryID }) {
+		if released == ref || ref.Key.Name == "" && released.Fence == ref.Fence {
+			writes = append(writes, t.markLost(released))
+		}
+	}
 	t.apply(writes)
 }
 
@@ -329,6 +334,11 @@ func (t *Table) DropUnlisted(grants []*api.Grant, isListed func(directoryID stri
 			if excluded := (Ref{namespace.Key{DirectoryID: ref.Key.DirectoryID, Name: name}, ref.Fence}); !isGranted[excluded] {
 				isGranted[excluded] = false
 			}
+		}
+	}
+	for _, released := range t.SelectReleased(true, isListed) {
+		if isHeld, isMentioned := isGranted[released]; !isHeld && (isMentioned || !isGranted[Ref{released.Key.Directory(), released.Fence}]) {
+			t.store.Apply(t.markLost(released))
 		}
 	}
 	listed := slices.DeleteFunc(t.ListDirectoryLeases(), func(held *Lease) bool { return !isListed(held.Key.DirectoryID) })

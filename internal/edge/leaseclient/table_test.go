@@ -64,3 +64,13 @@ func TestDelayedRenewalExtendsNothing(t *testing.T) {
 	require.Equal(t, time.Second, term.GetRemaining(69*time.Second))
 	require.Zero(t, term.GetRemaining(70*time.Second))
 }
+
+func TestDirectoryLeaseKeepsANameWhoseReleaseFollowsACommit(t *testing.T) {
+	table, _ := Load(&replicatest.Store{}, 0)
+	directory := Ref{namespace.Key{DirectoryID: "d"}, 7}
+	table.AddDirectoryLease(&api.Grant{Key: directory.Key.Encode(), Fence: directory.Fence}, nil, 0)
+	table.ReleaseAfter([]*api.CommitRef{{OperationId: "o"}}, Ref{namespace.Key{DirectoryID: "d", Name: "sent"}, 7})
+	table.Release(Ref{namespace.Key{DirectoryID: "d", Name: "idle"}, 7})
+	releases, _ := table.Release(directory)
+	require.Equal(t, []string{"sent"}, releases[0].GetKeepNames())
+}

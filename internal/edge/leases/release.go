@@ -3,10 +3,14 @@ package leases
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/vfs/hubcall"
 )
 
@@ -16,13 +20,38 @@ const (
 	maxReleaseBytes = 128 << 10
 )
 
-// HasReleased reports whether shard has yet to acknowledge a release.
+// HasReleased reports whether shard has yet to acknowledge a release that follows no commit.
 func (m *Manager) HasReleased(shard *hubsession.Shard) bool {
-	return m.leaseTable.HasReleased(func(directoryID string) bool { return m.hub.GetShard(directoryID) == shard })
+	return m.ListReleased(shard, false) != nil
+}
+
+// ListReleased returns the releases that shard has yet to acknowledge: those that follow a commit, or else the others.
+func (m *Manager) ListReleased(shard *hubsession.Shard, followsCommit bool) []leaseclient.Ref {
+	return m.leaseTable.SelectReleased(followsCommit, func(directoryID string) bool { return m.hub.GetShard(directoryID) == shard })
 }
 
 // ReleaseLeases gives up fences for good, whether or not the table has them, and releases them in the background.
-func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) {
+func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) { m.ReleaseAfter(nil, refs...) }
+
+// CanReleaseAfter reports whether the leases of group can be released before its outcome is known. A repetition of its commit then needs none.
+func CanReleaseAfter(group *oplog.Group) bool {
+	return group.IsSent && !slices.ContainsFunc(group.Records, func(record *oplog.Record) bool {
+		return record.Mutation.GetFence() == 0 && !record.Mutation.GetCompanion() || record.Mutation.GetMode() != api.Mutation_NORMAL
+	})
+}
+
+// IsReleasing reports whether the hub has yet to acknowledge a release of key.
+func (m *Manager) IsReleasing(key namespace.Key) bool {
+	return slices.ContainsFunc(m.leaseTable.ListReleased(key.DirectoryID), func(ref leaseclient.Ref) bool { return ref.Key == key })
+}
+
+// ReleaseAfter is ReleaseLeases for names whose last records are in groups, which satisfy CanReleaseAfter. The hub applies the
+// release after their commits, which saves the next holder a round trip of this office.
+func (m *Manager) ReleaseAfter(groups []*oplog.Group, refs ...leaseclient.Ref) {
+	var commits []*api.CommitRef
+	for _, group := range groups {
+		commits = append(commits, &api.CommitRef{OperationId: group.OperationID, Key: group.Records[0].Mutation.GetKey()})
+	}
 	for _, ref := range refs {
 		if ref.Key.Name == "" && !m.leaseTable.IsReleased(ref) {
 			m.coverLocalNames(ref.Key.DirectoryID)
@@ -33,23 +62,48 @@ func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) {
 			}
 		}
 	}
-	if releases, position := m.leaseTable.Release(refs...); len(releases) > 0 {
+	if releases, position := m.leaseTable.ReleaseAfter(commits, refs...); len(releases) > 0 {
 		m.startReleases(releases, position)
 		m.monitor.Changed().Broadcast()
 	}
 }
 
 func (m *Manager) startReleases(releases []*api.LeaseRelease, position uint64) {
-	byShard := make([][]*api.LeaseRelease, len(m.hub.Shards()))
-	for _, release := range releases {
-		index := m.hub.GetShard(release.GetKey().GetDirectoryId()).Index()
-		byShard[index] = append(byShard[index], release)
+	type destination struct {
+		shard       *hubsession.Shard
+		operationID string // a release that waits for a commit delays no other
 	}
-	for index, shardReleases := range byShard {
-		for batch := range slices.Chunk(shardReleases, maxReleasesPerCall) {
-			m.monitor.Spawn(func() { m.sendReleases(m.hub.Shards()[index], batch, position) })
+	var destinations []destination
+	batches := map[destination][]*api.LeaseRelease{}
+	for _, release := range releases {
+		to := destination{shard: m.hub.GetShard(release.GetKey().GetDirectoryId())}
+		if len(release.GetAfter()) > 0 {
+			to.operationID = release.GetAfter()[0].GetOperationId()
+		}
+		if batches[to] = append(batches[to], release); len(batches[to]) == 1 {
+			destinations = append(destinations, to)
 		}
 	}
+	for _, to := range destinations {
+		for batch := range slices.Chunk(batches[to], maxReleasesPerCall) {
+			m.monitor.Spawn(func() { m.sendReleases(to.shard, batch, position) })
+		}
+	}
+}
+
+// dropEndedCommits returns request without the commits that have left the log. One that was set aside gets no outcome.
+func (m *Manager) dropEndedCommits(request *api.ReleaseRequest) *api.ReleaseRequest {
+	if !slices.ContainsFunc(request.GetLeases(), func(release *api.LeaseRelease) bool { return len(release.GetAfter()) > 0 }) {
+		return request
+	}
+	request = proto.CloneOf(request)
+	for _, release := range request.GetLeases() {
+		release.After = slices.DeleteFunc(release.After, func(commit *api.CommitRef) bool {
+			queue := m.log.GetQueue(namespace.DecodeKey(commit.GetKey()))
+			return len(queue) == 0 || queue[0].Group().OperationID != commit.GetOperationId()
+		})
+	}
+	return request
 }
 
 // sendReleases blocks until the hub has acknowledged releases, which are stored at position.
@@ -58,7 +112,7 @@ func (m *Manager) sendReleases(shard *hubsession.Shard, releases []*api.LeaseRel
 		err := m.monitor.WaitDurable(position)
 		if err == nil {
 			_, err = m.hubCalls.Call(&call.Operation{IsPartOfRecovery: true}, shard,
-				&api.HubRequest{Body: &api.HubRequest_Release{Release: requests[0]}}, hubcall.CallTimeout)
+				&api.HubRequest{Body: &api.HubRequest_Release{Release: m.dropEndedCommits(requests[0])}}, hubcall.CallTimeout)
 		}
 		if m.monitor.IsClosed() {
 			return

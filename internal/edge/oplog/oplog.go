@@ -125,13 +125,14 @@ func (r *Record) Encode(storeKey string) replica.Record {
 	return encoded
 }
 
-// Group is a set of mutations that commit as a unit. Only the Log changes its fields, except Transfer.
+// Group is a set of mutations that commit as a unit. Only the Log changes its fields, except Transfer and IsSent.
 type Group struct {
 	Records     []*Record         // in sequence order
 	Sets        []namespace.SetID // of the records
 	IsSealed    bool
 	OperationID string // set once the group is frozen
 	Transfer    content.Transfer
+	IsSent      bool   // the first attempt of a request with all its records is in flight, under OperationID
 	id          uint64 // the sequence number of its first record, which may have been superseded
 	sealOrder   uint64
 	isChanged   bool          // it is in Log.changed

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
@@ -53,6 +54,8 @@ type Committer struct {
 	remover    *directory.Remover
 	outcomes   *Outcomes
 	preparer   *Preparer
+
+	recentSaves *simplelru.LRU[string, *api.Entry] // by content ID
 }
 
 // NewCommitter returns a Committer with its collaborators.
@@ -61,10 +64,11 @@ func NewCommitter(
 	hubCalls *hubcall.Caller, leases *leases.Manager, sets *filesets.Index, branches *filesets.Branches, loadedSets *loadedsets.Table,
 	ordering *ordering.Order, acquirer *acquire.Acquirer, remover *directory.Remover, outcomes *Outcomes, preparer *Preparer,
 ) *Committer {
+	recentSaves, _ := simplelru.NewLRU[string, *api.Entry](maxRecentSaves, nil) // fails only for a size below 1
 	return &Committer{
 		config: config, log: log, fileSets: fileSets, monitor: monitor, hub: hub, hubCalls: hubCalls, leases: leases, sets: sets,
 		branches: branches, loadedSets: loadedSets, ordering: ordering, acquirer: acquirer, remover: remover, outcomes: outcomes,
-		preparer: preparer,
+		preparer: preparer, recentSaves: recentSaves,
 	}
 }
 
@@ -146,6 +150,7 @@ func (c *Committer) commitPrepared(prepared *preparedCommit) error {
 	if isCurrent, err := c.preparer.listings.WaitForMemberCommits(&call.Operation{}, response.GetCommit().GetEntries()...); !isCurrent {
 		return cmp.Or(err, filesystem.ErrCutOff)
 	}
+	c.rememberSaves(prepared.request.GetMutations())
 	c.outcomes.applyOutcome(prepared.group, prepared.request.GetMutations(), response.GetCommit())
 	return nil
 }
@@ -185,7 +190,7 @@ func (c *Committer) prepareRequest(group *oplog.Group, mutations []*api.Mutation
 	if err := c.preparer.loadDisplacedVersions(request.GetMutations()); err != nil {
 		return nil, err
 	}
-	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations()); err != nil {
+	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations(), c.recentSaves); err != nil {
 		return nil, err
 	}
 	if err := c.monitor.WaitDurable(position); err != nil {
@@ -208,8 +213,13 @@ func (c *Committer) prepareRequest(group *oplog.Group, mutations []*api.Mutation
 // sendCommit is call for the request that commits group. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.
 func (c *Committer) sendCommit(op *call.Operation, shard *hubsession.Shard, group *oplog.Group, request *api.CommitRequest) (*api.HubResponse, error) {
 	newAttempt, isRepeated := hubcall.RepeatWithinEpoch(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}), false
+	if group.IsSent = request.GetPart() == nil; group.Transfer.IsAwaited.Load() {
+		c.monitor.Changed().Broadcast()
+	}
+	defer func() { group.IsSent = false }()
 	return c.hubCalls.CallRepeatedly(op, shard, committer.ComputeCommitTimeout(request), func() *api.HubRequest {
 		if isRepeated {
+			group.IsSent = false
 			c.ordering.NoteCommitAttempt(group, filesystem.ErrUnavailable)
 		}
 		isRepeated = true

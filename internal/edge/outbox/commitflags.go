@@ -6,6 +6,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/committer"
+	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/oplog"
 )
 
@@ -26,7 +27,7 @@ func (p *Preparer) demoteUnleasedTemporaries(records []*oplog.Record, mutations 
 			first := mutations[slices.IndexFunc(records, func(record *oplog.Record) bool { return record.Key() == key })]
 			isDemoted[key] = mutation.GetFence() == 0 && mutation.GetInode() == nil && first.GetBaseVersionId() == ""
 		}
-		hasLeasedSave = hasLeasedSave || mutation.GetIsSave() && mutation.GetFence() != 0 && mutation.GetFence() == p.leaseTable.GetFence(key)
+		hasLeasedSave = hasLeasedSave || mutation.GetIsSave() && mutation.GetFence() != 0 && p.leaseTable.CanCommitWith(leaseclient.Ref{Key: key, Fence: mutation.GetFence()})
 	}
 	for _, mutation := range mutations {
 		mutation.Companion = mutation.GetCompanion() || hasLeasedSave && isDemoted[namespace.DecodeKey(mutation.GetKey())]

@@ -162,7 +162,7 @@ func (p *Preparer) hasLostSharedSet(set *api.SharedSet) (isLost bool, err error)
 	err = p.hubCalls.WaitUntil(&call.Operation{}, shard, p.monitor.Changed(), func() bool {
 		return shard.IsOpen() && shard.IsTermValid() && shard.Cursor() >= shard.RequiredCursor()
 	})
-	return p.leaseTable.GetFence(leaseKey) != set.GetFence(), err
+	return !p.leaseTable.CanCommitWith(leaseclient.Ref{Key: leaseKey, Fence: set.GetFence()}), err
 }
 
 // acquireForCommit blocks. A refusal is no error if the name collides: the hub then keeps the save as a conflict copy.

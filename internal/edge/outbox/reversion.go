@@ -3,6 +3,8 @@ package outbox
 import (
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/namespace"
@@ -17,9 +19,21 @@ import (
 // maxSearchedVersions bounds the history in which revealUndoneEdits looks for the version that a client knew.
 const maxSearchedVersions = 32
 
+// maxRecentSaves bounds Committer.recentSaves.
+const maxRecentSaves = 1024
+
+// rememberSaves follows the commit of mutations. When offices take turns, these are the versions that their clients knew before a reload.
+func (c *Committer) rememberSaves(mutations []*api.Mutation) {
+	for _, save := range mutations {
+		if inode := save.GetInode(); save.GetIsSave() && inode.GetContent() != nil && inode.GetContent().GetSize() <= provenance.MaxComparedFileBytes {
+			c.recentSaves.Add(nodes.GetContentID(inode), &api.Entry{Inode: &api.Inode{ContentId: inode.GetContentId(), FileId: inode.GetFileId(), Content: inode.GetContent()}})
+		}
+	}
+}
+
 // revealUndoneEdits may block. It turns the listed copy of a reloaded head into a visible one if the save's bytes
 // lack the edit of that head. The mutations of records have their contents.
-func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.Mutation) error {
+func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.Mutation, recentSaves *simplelru.LRU[string, *api.Entry]) error {
 	histories := map[namespace.Key][]*api.Entry{} // a group can have many versions of one name
 	for index, save := range mutations {
 		replaced, record := save.GetReplaced(), records[index]
@@ -29,11 +43,16 @@ func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.M
 		isOlder := func(version *api.Entry) bool {
 			return nodes.GetContentID(version.GetInode()) == replaced.GetOlderContentId()
 		}
-		var versions []*api.Entry
+		isHead := func(version *api.Entry) bool { return version.GetVersionId() == replaced.GetVersionId() }
+		recent, _ := recentSaves.Get(replaced.GetOlderContentId())
+		versions := []*api.Entry{recent, p.catalog.Get(record.Key())}
 		for _, earlier := range mutations[:index] {
 			versions = append(versions, &api.Entry{Inode: earlier.GetInode(), VersionId: earlier.GetVersionId()})
 		}
 		for _, name := range append([]*api.FormerName{{Key: save.GetKey()}}, save.GetInode().GetFormerNames()...) {
+			if slices.ContainsFunc(versions, isOlder) && slices.ContainsFunc(versions, isHead) {
+				break
+			}
 			key := namespace.DecodeKey(name.GetKey())
 			if _, isFetched := histories[key]; !isFetched {
 				history := &api.HubRequest_History{History: &api.HistoryRequest{Key: name.GetKey(), Limit: maxSearchedVersions}}
@@ -43,12 +62,10 @@ func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.M
 				}
 				histories[key] = response.GetHistory().GetVersions()
 			}
-			if versions = append(versions, histories[key]...); slices.ContainsFunc(versions, isOlder) {
-				break
-			}
+			versions = append(versions, histories[key]...)
 		}
 		olderIndex := slices.IndexFunc(versions, isOlder)
-		headIndex := slices.IndexFunc(versions, func(version *api.Entry) bool { return version.GetVersionId() == replaced.GetVersionId() })
+		headIndex := slices.IndexFunc(versions, isHead)
 		if olderIndex < 0 || headIndex < 0 {
 			continue
 		}

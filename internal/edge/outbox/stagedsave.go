@@ -14,6 +14,7 @@ import (
 	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/fileset"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/vfs/hubcall"
 )
@@ -208,7 +209,7 @@ func (c *Committer) isSaveContested(groups []*oplog.Group) bool {
 	}
 	return !slices.ContainsFunc(groups, func(group *oplog.Group) bool {
 		set := group.Records[0].Mutation.GetSharedSet()
-		hasLostSet := set.GetFence() != 0 && set.GetFence() != c.preparer.leaseTable.GetFence(namespace.DecodeKey(set.GetKey()))
+		hasLostSet := set.GetFence() != 0 && !c.preparer.leaseTable.CanCommitWith(leaseclient.DecodeRef(set))
 		return !hasLostSet && !slices.ContainsFunc(group.Records, c.sets.IsFromPreviousEpoch)
 	})
 }

@@ -91,15 +91,17 @@ func TestListingHasNoPartOfACommit(t *testing.T) {
 				alice.write(fmt.Sprint("Site.gdb/m", index), "")
 			}
 			f.waitUntilConverged()
-			quito, isSaved := f.newOffice("quito"), false
+			quito, isSaved, saveTime := f.newOffice("quito"), false, time.Duration(0)
 			quito.DelayRequest = func(request *api.HubRequest) time.Duration {
 				for _, start := range request.GetList().GetDirectories() {
-					if start.GetName() != "" && !isSaved { // a further page
-						isSaved = true
+					if start.GetName() == "" {
+						continue
+					} else if !isSaved {
+						isSaved, saveTime = true, f.world.Now()
 						quito.delayFeedBy(20 * time.Second)
 						f.leeds.Process.Go(func() { alice.rewrite("saved", "Site.gdb/a", "Site.gdb/z") })
-						return 2 * time.Second
 					}
+					return max(saveTime+2*time.Second-f.world.Now(), 0) // each further page follows the commit, whichever listing asks first
 				}
 				return 0
 			}

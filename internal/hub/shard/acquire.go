@@ -116,6 +116,14 @@ func (s *leaseService) addEarlierChangesLocked(request *api.AcquireRequest, resp
 	}
 }
 
+// offerUnseenHeadLocked lets the office of request download a head that its catalog lacks during the recall.
+func (s *leaseService) offerUnseenHeadLocked(q *queuedCall, request *api.AcquireRequest) {
+	entries, _ := s.feed.listChangesInLocked(request.Key.DirectoryId, request.FeedCursor)
+	if index := slices.IndexFunc(entries, func(entry *api.Entry) bool { return entry.Key.Name == request.Key.Name }); index >= 0 {
+		s.recalls.offerContentsLocked(q.name, entries[index].Inode.GetContent())
+	}
+}
+
 func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireRequest) (*api.AcquireResponse, *api.HubError) {
 	for key := namespace.DecodeKey(request.Key); ; {
 		if grants := q.findGrantsLocked(request); grants != nil {
@@ -133,6 +141,9 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 			continue
 		case otherHolder != nil:
 			s.recentHolders.noteHolder(key, held.Holder.Office, q.Scheduler.Now(), false)
+			if q.name.recalled == nil {
+				s.offerUnseenHeadLocked(q, request)
+			}
 			q.recallFromLocked(otherHolder, held)
 			if err := q.checkReachableLocked(held, otherHolder); err != nil {
 				return nil, err
@@ -149,14 +160,17 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 			}
 			continue
 		}
-		if q.hasChunksToReportLocked() || !q.awaitChangeLocked() {
-			return &api.AcquireResponse{Pending: true, Progress: q.takeProgressLocked()}, nil
+		if !q.awaitChangeLocked() {
+			return &api.AcquireResponse{Pending: true}, nil
 		}
 	}
 }
 
 // releaseLeases grants each name to its first waiter in the entry of the release.
 func (s *leaseService) releaseLeases(c *call, request *api.ReleaseRequest) *api.HubError {
+	if err := awaitCommits(c, request.Leases); err != nil {
+		return err
+	}
 	hasSuccessor := s.recalls.findIdleRecalled(request.Leases)
 	command := &api.ReleaseCommand{Leases: request.Leases, Successors: s.recalls.listSuccessors(c.holder, request.Leases)}
 	if _, err := s.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Release{Release: command}}); err != nil {
@@ -171,6 +185,42 @@ func (s *leaseService) releaseLeases(c *call, request *api.ReleaseRequest) *api.
 		s.recalls.offerNameLocked(s.recentHolders.noteRelease(release, c.holder, hasSuccessor[namespace.DecodeKey(release.Key)]), release.Key)
 	}
 	return nil
+}
+
+// awaitCommits returns once the commits that releases follow have their outcomes.
+func awaitCommits(c *call, releases []*api.LeaseRelease) *api.HubError {
+	isDone := map[string]bool{}
+	for _, release := range releases {
+		for _, commit := range release.After {
+			if isDone[commit.OperationId] {
+				continue
+			}
+			isDone[commit.OperationId] = true
+			await := &api.ForwardRequest{Body: &api.ForwardRequest_AwaitOperationId{AwaitOperationId: commit.OperationId}}
+			if _, err := c.callShard(c.selectShard(commit.Key.DirectoryId), await); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitOutcome returns when the commit operationID could be answered.
+func (s *leaseService) awaitOutcome(c *call, operationID string) *api.HubError {
+	for {
+		var outcome *api.OutcomeRecord
+		var position uint64
+		if err := c.readState(func(view state.View) {
+			outcome, position = view.GetOutcome(c.holder.Office, operationID), view.GetFeedPosition()
+		}); err != nil {
+			return err
+		} else if outcome != nil {
+			return c.archiveCommit()
+		} else if c.getRemainingTime() <= 0 {
+			return state.NewError(api.HubError_UNAVAILABLE, "commit %s has not arrived", operationID)
+		}
+		s.feed.awaitChange(position, min(c.getRemainingTime(), recheckInterval)) // an outcome may change no name
+	}
 }
 
 func (s *leaseService) reclaimLeases(c *call, request *api.ReclaimRequest) (*api.ReclaimResponse, *api.HubError) {

@@ -91,7 +91,7 @@ func (s *session) acquireLease(c *scenario.Command) {
 	case response == nil:
 		return
 	case response.Pending:
-		c.Printf("not granted yet%s", formatProgress(response.Progress))
+		c.Printf("not granted yet")
 	case response.Grants == nil:
 		c.Printf("no grant")
 	}
@@ -119,8 +119,11 @@ func (s *session) releaseLease(c *scenario.Command) {
 
 func (s *session) printRecalls(c *scenario.Command) {
 	response := s.call(c, newRecallPoll(selectShard(s.notation.ParseDirectory(c, c.Text("in"))), c.Duration("wait"))).GetWaitRecalls()
-	if response != nil && len(response.Recalls)+len(response.LockNotices) == 0 {
+	if response != nil && len(response.Recalls)+len(response.LockNotices)+len(response.AwaitedContents) == 0 {
 		c.Printf("none")
+	}
+	for _, awaited := range response.GetAwaitedContents() {
+		c.Printf("fetch %s size=%d", awaited.Key.Name, awaited.Inode.Content.Size)
 	}
 	for _, recall := range response.GetRecalls() {
 		c.Printf("recall %s fence=%d%s", s.notation.FormatKey(recall.Key), recall.Fence, scenario.FormatIf(slices.Contains(response.BurstDirectoryIds, recall.Key.DirectoryId), " burst"))

@@ -43,6 +43,8 @@ func (l *leader) serveForwarded(request *api.ForwardRequest) *api.ForwardRespons
 		err = c.readState(func(view state.View) {
 			response.HasOutcome = view.GetOutcome(c.holder.Office, body.FindOperationId) != nil
 		})
+	case *api.ForwardRequest_AwaitOperationId:
+		err = l.leases.awaitOutcome(c, body.AwaitOperationId)
 	case *api.ForwardRequest_ResolveTransactionId:
 		response.Decision, err = l.coordinator.resolveTransaction(c, body.ResolveTransactionId)
 	case *api.ForwardRequest_AwaitMoveTransactionId:

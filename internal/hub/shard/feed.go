@@ -52,6 +52,13 @@ func (f *feed) awaitPublishedLocked(cursor uint64, waitEnd time.Duration) {
 	sched.WaitUntil(f.Scheduler, f.advanced, waitEnd-f.Scheduler.Now(), func() bool { return f.isClosed || f.published > cursor })
 }
 
+// awaitChange waits until the feed is beyond position, the term ends, or timeout has passed.
+func (f *feed) awaitChange(position uint64, timeout time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sched.WaitUntil(f.Scheduler, f.appended, timeout, func() bool { return f.isClosed || f.position > position })
+}
+
 func (f *feed) appendRecordLocked(record *api.FeedRecord, hasAnnouncement bool) {
 	byteCount := proto.Size(record)
 	f.position++
@@ -60,10 +67,8 @@ func (f *feed) appendRecordLocked(record *api.FeedRecord, hasAnnouncement bool) 
 		f.recentBytes -= f.recent[0].byteCount
 		f.recent[0], f.recent = recentRecord{}, f.recent[1:]
 	}
-	if hasAnnouncement {
+	if f.appended.Broadcast(); hasAnnouncement {
 		f.wakePollsLocked()
-	} else {
-		f.appended.Broadcast()
 	}
 }
 

@@ -97,6 +97,7 @@ func (l *leader) observeResult(result *state.Result) {
 	}
 	if result.Feed != nil {
 		l.feed.appendRecordLocked(result.Feed, result.HasAnnouncement)
+		l.recalls.observeChangesLocked(result.Feed.Entries)
 	}
 	l.recalls.observeReleasesLocked(result)
 	l.transactions.observeResultLocked(result)

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	recallInterval = time.Second
-	// progressInterval is the delay from an answer with progress to the recall that asks for the next one.
-	progressInterval = 200 * time.Millisecond
+	recallInterval     = time.Second
+	maxAwaitedContents = 16 // in one response
 	// maxRecallsPerResponse also limits the leases that a directory removal recalls at a time.
 	maxRecallsPerResponse = 4096
 )
@@ -24,8 +23,10 @@ type recallQueue struct {
 	polls   []*call // the WaitRecalls in progress, oldest first
 	changed sched.Cond
 
-	uneditedKeys []*api.Key      // for the next response
-	idleLeases   []*api.LeaseRef // likewise
+	// For the next response.
+	uneditedKeys    []*api.Key
+	awaitedContents []*api.Entry // the latest of each name
+	idleLeases      []*api.LeaseRef
 }
 
 func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
@@ -37,9 +38,10 @@ func (r *recallTable) getQueueLocked(session *leaseSession) *recallQueue {
 
 // takeDueRecalls returns the recalls to send now, and when the next one is due.
 func (q *recallQueue) takeDueRecalls(now time.Duration) (response *api.WaitRecallsResponse, nextTime time.Duration) {
-	response, nextTime = &api.WaitRecallsResponse{UneditedKeys: q.uneditedKeys}, now+recallInterval
+	response, nextTime = &api.WaitRecallsResponse{UneditedKeys: q.uneditedKeys, AwaitedContents: q.awaitedContents}, now+recallInterval
 	idleCount := min(len(q.idleLeases), maxRecallsPerResponse)
 	response.IdleRecalls, q.idleLeases, q.uneditedKeys = q.idleLeases[:idleCount:idleCount], q.idleLeases[idleCount:], nil
+	q.awaitedContents = nil
 	for _, name := range q.recalls {
 		if name.recallTime <= now && len(response.Recalls)+len(response.LockNotices) < maxRecallsPerResponse {
 			name.recallTime = now + recallInterval
@@ -67,6 +69,29 @@ func (r *recallTable) offerNameLocked(editor lease.Holder, key *api.Key) {
 	}
 }
 
+// offerContentsLocked lets the first waiter for name download content, which may be nil, before its grant.
+func (r *recallTable) offerContentsLocked(name *contention, content *api.Content) {
+	waiter := r.findFirstWaiterLocked(name)
+	if waiter == nil || waiter.Successor == nil || content.GetSize() == 0 {
+		return
+	}
+	queue := r.getQueueLocked(r.sessions.findSessionLocked(waiter.Holder))
+	queue.awaitedContents = slices.DeleteFunc(queue.awaitedContents, func(earlier *api.Entry) bool { return namespace.DecodeKey(earlier.Key) == name.key })
+	if len(queue.awaitedContents) < maxAwaitedContents {
+		queue.awaitedContents = append(queue.awaitedContents, &api.Entry{Key: name.key.Encode(), Inode: &api.Inode{Content: content}})
+		queue.changed.Broadcast()
+	}
+}
+
+// observeChangesLocked offers the new heads of the names that are being recalled.
+func (r *recallTable) observeChangesLocked(heads []*api.Entry) {
+	for _, head := range heads {
+		if name := r.contentions[namespace.DecodeKey(head.Key)]; name != nil && name.recalled != nil {
+			r.offerContentsLocked(name, head.Inode.GetContent())
+		}
+	}
+}
+
 // waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
 func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*api.WaitRecallsResponse, *api.HubError) {
 	c.mutex.Lock()
@@ -86,9 +111,9 @@ func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*ap
 		if current, err := r.sessions.getSessionLocked(c); current != session {
 			return &api.WaitRecallsResponse{}, err
 		}
-		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.uneditedKeys)+len(queue.idleLeases) > 0 {
+		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.awaitedContents)+len(queue.uneditedKeys)+len(queue.idleLeases) > 0 {
 			response, nextTime := queue.takeDueRecalls(now)
-			if response.Recalls != nil || response.LockNotices != nil || response.UneditedKeys != nil || len(response.IdleRecalls) > 0 {
+			if response.Recalls != nil || response.LockNotices != nil || response.AwaitedContents != nil || response.UneditedKeys != nil || len(response.IdleRecalls) > 0 {
 				return response, nil
 			}
 			wakeTime = min(wakeTime, nextTime)
@@ -126,10 +151,9 @@ func (r *recallTable) answerRecall(c *call, request *api.AnswerRecallRequest) *a
 	if name.progress = request.Progress; request.Refusal != nil {
 		name.Refuse(c.holder, request.Refusal)
 		name.cancelRecall()
+		name.wakeWaiters()
 	} else {
-		name.recallTime = min(name.recallTime, session.contactTime+progressInterval)
-		queue.changed.Broadcast()
+		r.offerContentsLocked(name, request.Progress.GetPartial())
 	}
-	name.wakeWaiters()
 	return nil
 }

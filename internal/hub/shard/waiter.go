@@ -10,12 +10,8 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-const (
-	// recheckInterval is how soon a waiter notices that a holder or an earlier waiter has fallen silent.
-	recheckInterval = 250 * time.Millisecond
-	// minReportRemainingBytes takes longer on a 50 Mbit/s link than the longest round trip.
-	minReportRemainingBytes = 2 << 20
-)
+// recheckInterval is how soon a waiter notices that a holder or an earlier waiter has fallen silent.
+const recheckInterval = 250 * time.Millisecond
 
 // queuedCall is a call's position in the queue of one name.
 type queuedCall struct {
@@ -84,19 +80,6 @@ func (q *queuedCall) findGrantsLocked(request *api.AcquireRequest) []*api.Grant 
 		return nil
 	}
 	return q.waiter.Grants
-}
-
-// takeProgressLocked returns the progress of the recall, and records that the waiter has been told of it.
-func (q *queuedCall) takeProgressLocked() *api.RecallProgress {
-	q.waiter.ReportedBytes = q.name.progress.GetPartial().GetSize()
-	return q.name.progress
-}
-
-// hasChunksToReportLocked reports whether the waiter should hear now of chunks that it can fetch. Near the end of
-// an upload it does not, because a release that arrives between two requests costs a round trip.
-func (q *queuedCall) hasChunksToReportLocked() bool {
-	progress := q.name.progress
-	return progress.GetPartial().GetSize() > q.waiter.ReportedBytes && progress.RemainingBytes >= minReportRemainingBytes
 }
 
 // checkRefusalLocked returns BUSY if the holder has refused.

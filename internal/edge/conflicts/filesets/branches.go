@@ -400,5 +400,5 @@ func (b *Branches) IsSeparable(record *oplog.Record) bool {
 // IsLeased reports whether mutation has the office's present fence of its name, and is on no branch.
 func (b *Branches) IsLeased(mutation *api.Mutation) bool {
 	fence := mutation.GetFence()
-	return mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && fence == b.leaseTable.GetFence(namespace.DecodeKey(mutation.GetKey()))
+	return mutation.GetMode() == api.Mutation_NORMAL && fence != 0 && b.leaseTable.CanCommitWith(leaseclient.DecodeRef(mutation))
 }

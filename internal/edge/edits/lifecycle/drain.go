@@ -82,6 +82,9 @@ func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 	}
 	own, isAwaited := d.edits.GetSession(key), record.Group().Transfer.IsAwaited.Load()
 	if record.IsDeletion() {
+		if first := d.log.GetQueue(key)[0]; own != nil && own.State().IsAuxiliary() && first.Group() == record.Group() && first.Mutation.GetBaseVersionId() == "" {
+			return false // a save has removed the backup that it made, and no office misses that name
+		}
 		// The operation that awaits the group may be the one that stops the idle timer.
 		if own != nil && isAwaited && (own.State().IsAuxiliary() || d.policy.MeasureSessionIdleTime(own) > apppolicy.GetRemovalDelay(own, record) ||
 			d.monitor.Now()-apppolicy.GetEvidence(own).ActivityTime() > apppolicy.MaxRecallStall) {

@@ -69,9 +69,10 @@ func (r *Releaser) IsNameIdle(key namespace.Key) bool {
 	return r.isNameUnused(key) && !slices.ContainsFunc(r.sets.ListSetKeys(key)[1:], func(member namespace.Key) bool { return !r.isNameUnused(member) })
 }
 
-// isNameUnused is IsNameIdle without regard to the other members of the set of key.
-func (r *Releaser) isNameUnused(key namespace.Key) bool {
-	return r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil && r.nameLocks.CountNameLocks(key)+r.nameLocks.CountSetLocks(key) == 0 &&
+// isNameUnused is IsNameIdle without regard to the other members of the set of key, or to the records in sent.
+func (r *Releaser) isNameUnused(key namespace.Key, sent ...*oplog.Group) bool {
+	last := r.log.GetLast(key)
+	return r.edits.GetSession(key) == nil && (last == nil || slices.Contains(sent, last.Group())) && r.nameLocks.CountNameLocks(key)+r.nameLocks.CountSetLocks(key) == 0 &&
 		r.edits.FindDocumentSession(key) == nil &&
 		r.readerLocks.FindPendingDeletion(key) == nil && r.readerLocks.FindFileLockRefusal(key) == nil &&
 		!r.ordering.GuardsUncommittedSaves(r.leaseTable.Get(key), r.log.GetNextSequence()) &&
@@ -137,13 +138,14 @@ func (r *Releaser) ReturnLeaseIfIdle(key namespace.Key) {
 
 // ListSetLeases returns held, and the idle leases on the members beside it and on their companions. The members of a directory
 // keep theirs, so that the office can edit them in an outage once it has the set again. Those of a shared set go with it.
-func (r *Releaser) ListSetLeases(held *leaseclient.Lease) []leaseclient.Ref {
+// The records in sent count as committed.
+func (r *Releaser) ListSetLeases(held *leaseclient.Lease, sent ...*oplog.Group) []leaseclient.Ref {
 	refs := []leaseclient.Ref{held.Ref}
 	set, _, _ := r.config.Patterns.GetSetRules().FindSetProfile(held.Key)
 	for _, member := range r.sets.ListSetKeys(held.Key) {
 		for _, key := range append(r.edits.ListCompanionKeys(member), member) {
 			if other := r.leaseTable.Get(key); other != nil && other != held && (key.DirectoryID == held.Key.DirectoryID || set.IsShared()) &&
-				r.isNameUnused(key) {
+				r.isNameUnused(key, sent...) {
 				refs = append(refs, other.Ref)
 			}
 		}

@@ -193,6 +193,13 @@ func (a *Acquisition) addFetch(added content.Fetch) {
 	}
 }
 
+// FetchAwaited downloads what the holder of key has uploaded, if an operation that waits for its lease is going to read it.
+func (a *Acquirer) FetchAwaited(key namespace.Key, uploaded *api.Content) {
+	if running := a.acquisitions[key]; running != nil && running.fetches != nil && !running.isDone {
+		running.addFetch(a.config.Content.Prefetch(uploaded, content.UrgencyAwaited))
+	}
+}
+
 // endFetches leaves the downloads of a finished acquisition to its reader. They continue for RetryGrace if
 // the caller has still to come back for the grant.
 func (a *Acquirer) endFetches(finished *Acquisition, key namespace.Key) {
@@ -247,9 +254,6 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 		}
 		acquired := response.GetAcquire()
 		if acquired.GetPending() {
-			if partial := acquired.GetProgress().GetPartial(); partial != nil && running.fetches != nil {
-				running.addFetch(a.config.Content.Prefetch(partial, content.UrgencyAwaited))
-			}
 			continue
 		}
 		if acquired.GetHasEntries() && a.log.GetNewDirectory(key.DirectoryID) != nil {

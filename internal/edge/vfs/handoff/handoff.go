@@ -1,6 +1,6 @@
 // Package handoff gives a recalled lease to another office once its saves have committed, or refuses the recall.
 //
-// Invariant: a lease leaves only when its name has no edit session and no uncommitted record.
+// Invariant: a lease leaves only when its name has no edit session, and the hub has an outcome for each of its records.
 package handoff
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/attachment"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/conflicts/filesets"
@@ -36,6 +37,8 @@ const (
 	// recallPollCount polls are outstanding, so that one waits at the hub while the other's response travels.
 	recallPollCount = 2
 	maxSaveSteps    = 64
+	// progressInterval is how soon the waiting office hears of uploaded chunks.
+	progressInterval = 20 * time.Millisecond
 	// recallTimeout abandons a recall that the hub has stopped repeating.
 	recallTimeout = 4 * time.Second
 )
@@ -121,6 +124,9 @@ func (s *Server) pollRecalls(shard *hubsession.Shard) {
 	if recalled := response.GetWaitRecalls().GetIdleRecalls(); len(recalled) > 0 {
 		s.monitor.Spawn(func() { s.serveIdleRecalls(recalled) })
 	}
+	for _, awaited := range response.GetWaitRecalls().GetAwaitedContents() {
+		s.acquirer.FetchAwaited(namespace.DecodeKey(awaited.GetKey()), awaited.GetInode().GetContent())
+	}
 	for _, recalled := range response.GetWaitRecalls().GetRecalls() {
 		ref := leaseclient.DecodeRef(recalled)
 		if running := s.leases.GetRecall(ref.Key); running != nil {
@@ -141,6 +147,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 	key, start := ref.Key, s.monitor.Now()
 	shard, stallTime, probe := s.hub.GetShard(key.DirectoryID), start, s.ordering.NewStallProbe(key)
 	unusedTime := start // when no edit session last kept key
+	var reported *api.Content
 	var sequence uint64 // of the first log record after the name's last use
 	for (key.Name == "" || s.hubCalls.PreloadName(key) == nil) && !s.monitor.IsClosed() && shard.IsConnected() &&
 		s.monitor.Now()-running.RepeatTime() < recallTimeout {
@@ -153,6 +160,13 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			return
 		case (held == nil || held.Fence < ref.Fence) && s.acquirer.IsAcquiring(key) && s.monitor.Now()-start < acquire.AcquireWait:
 			// The recall has overtaken its grant.
+			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
+			continue
+		case held == nil && s.leases.IsReleasing(key) && s.log.GetLast(key) != nil: // the hub waits for a commit
+			if s.ordering.DetectStall(probe) {
+				s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: probe.Refusal().Refusal})
+				return
+			}
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
 			continue
 		case held == nil || held.Fence < ref.Fence || key.Name == "":
@@ -212,10 +226,11 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		if running.IsAccepted() {
 			s.lifecycle.PublishStalledRemovals(held, sequence)
 		}
-		if running.IsAccepted() && s.drainSet(members) &&
+		var sent []*oplog.Group
+		if running.IsAccepted() && s.drainSet(members, &sent) &&
 			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
 			s.noteHandOver(held)
-			s.leases.ReleaseLeases(append(s.idleLeases.ListSetLeases(held), s.idleLeases.ListCoveringTransientLease(held)...)...)
+			s.leases.ReleaseAfter(sent, append(s.idleLeases.ListSetLeases(held, sent...), s.idleLeases.ListCoveringTransientLease(held)...)...)
 			return
 		}
 		if s.ordering.DetectStall(probe) {
@@ -225,12 +240,18 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		if delay <= 0 {
 			delay = monitor.PollInterval
 		}
+		if progress := s.measureProgress(key); progress.GetRemainingBytes() > 0 {
+			if delay = min(delay, progressInterval); progress.GetPartial() != reported {
+				reported = progress.GetPartial()
+				s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Progress: progress})
+			}
+		}
 		s.monitor.Changed().WaitTimeout(min(delay, monitor.PollInterval))
 	}
 }
 
 // drainSet calls drainForHandOff for each of members unless one is locked, and reports whether all are drained.
-func (s *Server) drainSet(members []namespace.Key) bool {
+func (s *Server) drainSet(members []namespace.Key, sent *[]*oplog.Group) bool {
 	if slices.ContainsFunc(members, func(member namespace.Key) bool {
 		return s.nameLocks.CountNameLocks(member)+s.nameLocks.CountSetLocks(member) > 0
 	}) {
@@ -238,24 +259,33 @@ func (s *Server) drainSet(members []namespace.Key) bool {
 	}
 	isDrained := true
 	for _, member := range members {
-		isDrained = s.drainForHandOff(member) && isDrained
+		isDrained = s.drainForHandOff(member, sent) && isDrained
 	}
 	return isDrained
 }
 
-// drainForHandOff hastens the commits of key and its companions, and reports whether key has none left.
+// drainForHandOff hastens the commits of key and its companions, and reports whether key has none left but those in flight, which it adds to sent.
 // Of the companions, it waits only for the removal of an owner file that its application takes for a lock.
-func (s *Server) drainForHandOff(key namespace.Key) bool {
+func (s *Server) drainForHandOff(key namespace.Key, sent *[]*oplog.Group) bool {
 	for _, drained := range append(s.edits.ListCompanionKeys(key), key) {
 		s.lifecycle.DrainName(drained)
 	}
+	isUnsent := func(last *oplog.Record) bool {
+		if last == nil || slices.Contains(*sent, last.Group()) {
+			return false
+		} else if !leases.CanReleaseAfter(last.Group()) || len(*sent) == lease.MaxAwaitedCommits {
+			return true
+		}
+		*sent = append(*sent, last.Group())
+		return false
+	}
 	if slices.ContainsFunc(s.edits.ListCompanionKeys(key), func(other namespace.Key) bool {
 		last := s.log.GetLast(other)
-		return last != nil && last.IsDeletion() && s.policy.IsLockingOwnerFile(other.Name)
+		return last != nil && last.IsDeletion() && s.policy.IsLockingOwnerFile(other.Name) && isUnsent(last)
 	}) {
 		return false
 	}
-	return s.leases.DrainRemoval(key.DirectoryID) && s.edits.GetSession(key) == nil && s.log.GetLast(key) == nil
+	return s.leases.DrainRemoval(key.DirectoryID) && s.edits.GetSession(key) == nil && !isUnsent(s.log.GetLast(key))
 }
 
 func (s *Server) measureProgress(key namespace.Key) *api.RecallProgress {

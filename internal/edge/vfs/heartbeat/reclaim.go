@@ -34,7 +34,7 @@ func (r *Renewer) reconcileRestoredLeases(shard *hubsession.Shard, opened *api.O
 		ref := leaseclient.DecodeRef(grant)
 		// The archive lacks an expiry during an outage of the object store, so only a lease that is in use outlasts its term.
 		isInUse := !r.idleLeases.IsNameIdle(ref.Key) || ref.Key.Name == "" && len(r.edits.ListLocalNames(ref.Key.DirectoryID)) > 0
-		isHeld := r.leaseTable.IsHeld(ref) && ref.Fence >= opened.GetEpochStart() && (isInUse || !shard.MayHaveExpired())
+		isHeld := r.leaseTable.CanCommitWith(ref) && ref.Fence >= opened.GetEpochStart() && (isInUse || !shard.MayHaveExpired())
 		if isHeld {
 			held = append(held, grant)
 		}
@@ -62,11 +62,15 @@ func (r *Renewer) reclaimLeases(shard *hubsession.Shard, opened *api.OpenSession
 	for _, grant := range opened.GetLeases() {
 		isListed[leaseclient.DecodeRef(grant)] = true
 	}
+	needed := r.leases.ListReleased(shard, true) // their commits come first
+	for _, held := range r.leaseTable.Select(func(held *leaseclient.Lease) bool { return r.hub.GetShard(held.Key.DirectoryID) == shard }) {
+		needed = append(needed, held.Ref)
+	}
 	var missing []*api.ReclaimedLease
-	for _, held := range r.leaseTable.Select(func(held *leaseclient.Lease) bool {
-		return !isListed[held.Ref] && held.Fence >= opened.GetEpochStart() && r.hub.GetShard(held.Key.DirectoryID) == shard
-	}) {
-		missing = append(missing, &api.ReclaimedLease{Key: held.Key.Encode(), Fence: held.Fence, HeadVersionId: r.tree.FindCommittedHeadID(held.Key)})
+	for _, ref := range needed {
+		if !isListed[ref] && ref.Fence >= opened.GetEpochStart() {
+			missing = append(missing, &api.ReclaimedLease{Key: ref.Key.Encode(), Fence: ref.Fence, HeadVersionId: r.tree.FindCommittedHeadID(ref.Key)})
+		}
 	}
 	serial := attempts.openSerial
 	for batch := range slices.Chunk(missing, maxReclaimsPerCall) {
