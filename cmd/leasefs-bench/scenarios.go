@@ -66,11 +66,13 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	flags = r.addCommand(root, "hand-off", "Save a file with every byte changed, and open it in another office", handOff)
 	addSizeFlag(flags, &handOff.FileBytes, "size", 2*gigabyte, "file size")
 	addCountFlag(flags, &handOff.RoundCount, "rounds", 1, "number of hand-offs")
+	addSizeFlag(flags, &handOff.UploadBytes, "uploads", 0, "size of each of three other files that both offices upload meanwhile")
 
 	delta := &transfers.HandOff{IsDelta: true}
 	flags = r.addCommand(root, "delta-hand-off", "Save a file with 1% changed, and open it in another office", delta)
 	addSizeFlag(flags, &delta.FileBytes, "size", 200*megabyte, "file size")
 	addCountFlag(flags, &delta.RoundCount, "rounds", 5, "number of hand-offs")
+	addSizeFlag(flags, &delta.UploadBytes, "uploads", 0, "size of each of three other files that both offices upload meanwhile")
 
 	r.addCommand(root, "repeat-open", "Write-open files whose leases the office holds", opens.RepeatOpen{})
 	r.addCommand(root, "first-open", "Write-open uncached files at depth 8, and move leases", opens.FirstOpen{})

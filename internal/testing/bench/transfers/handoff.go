@@ -4,6 +4,7 @@ package transfers
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type HandOff struct {
 	FileBytes  int64
 	IsDelta    bool // 1% changes, in twenty regions of which half are insertions; otherwise every byte
 	RoundCount int
+	// UploadBytes, unless 0, is the size of each of three other files that both offices upload meanwhile.
+	UploadBytes int64
 }
 
 // Run implements bench.Scenario.
@@ -44,7 +47,7 @@ func (h HandOff) Run(ctx context.Context, e *bench.Environment) error {
 		d, kind, versionCount = workload.NewDocument(e.Seed, d.Path, h.FileBytes), workload.SaveInserted, 2
 	}
 	e.AddParameter("file", "%s, incompressible; two offices at %s, %s", bench.FormatBytes(h.FileBytes), bench.TypicalRTT, bench.FormatRate(bench.OfficeBitsPerSecond))
-	if err := e.CheckFreeSpace(5 * versionCount * h.FileBytes); err != nil {
+	if err := e.CheckFreeSpace(5*versionCount*h.FileBytes + 6*bench.LargeUploadCount*h.UploadBytes); err != nil {
 		return err
 	}
 	c, err := e.StartCluster(ctx, []time.Duration{bench.TypicalRTT, bench.TypicalRTT})
@@ -55,6 +58,10 @@ func (h HandOff) Run(ctx context.Context, e *bench.Environment) error {
 		return err
 	}
 	if err := errors.Join(bench.CacheDocuments(ctx, c.Offices[1], []*workload.Document{d}), c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, c.Offices...)); err != nil {
+		return err
+	}
+	uploadEnd, err := h.startUploads(ctx, e, c)
+	if err != nil {
 		return err
 	}
 	var changedBytes, bytesUp, bytesDown int64
@@ -76,9 +83,40 @@ func (h HandOff) Run(ctx context.Context, e *bench.Environment) error {
 	median := e.ComputeSeriesPercentile("hand-off", 50)
 	e.AddDuration("median hand-off", median, report.FormatFloor(floor))
 	e.AddMetric("median over the floor", median.Seconds()/floor.Seconds(), "x")
+	if h.UploadBytes > 0 {
+		if time.Now().After(uploadEnd) {
+			return errors.New("the uploads may have ended before the measurement: raise --uploads")
+		}
+		return nil // each hand-off has verified its bytes
+	}
 	e.AddMetric("WAN bytes up over changed bytes", float64(bytesUp)/float64(changedBytes), "x", "target 1.5")
 	e.AddMetric("WAN bytes down over changed bytes", float64(bytesDown)/float64(changedBytes), "x", "target 1.5")
 	return e.CheckSaves(ctx, c, c.Offices[h.RoundCount%2], []*workload.Document{d})
+}
+
+// startUploads saturates the uplinks of both offices, and returns the earliest time at which one can be idle again.
+func (h HandOff) startUploads(ctx context.Context, e *bench.Environment, c *bench.Cluster) (time.Time, error) {
+	if h.UploadBytes == 0 {
+		return time.Time{}, nil
+	}
+	e.AddParameter("other uploads", "%d of %s in each office", bench.LargeUploadCount, bench.FormatBytes(h.UploadBytes))
+	documents := map[*workload.Office][]*workload.Document{}
+	for index, o := range c.Offices {
+		documents[o] = e.NewDocuments(fmt.Sprintf("large%d/model%%[2]d.dgn", index), bench.LargeUploadCount, workload.MinFileBytes)
+		for _, d := range documents[o] {
+			d.ReplacementBytes = h.UploadBytes
+		}
+	}
+	if err := e.SeedTree(ctx, c, documents); err != nil {
+		return time.Time{}, err
+	}
+	startTime := time.Now()
+	for _, o := range c.Offices {
+		if err := bench.ReplaceDocuments(ctx, o, o.GetClient(0), documents[o]); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return startTime.Add(c.Offices[0].ComputeLinkTime(bench.LargeUploadCount * h.UploadBytes)), group.SleepUntil(ctx, time.Now().Add(bench.WarmUpTime))
 }
 
 // LargeUploads measures control round trips and small hand-offs while three large files upload. A control
