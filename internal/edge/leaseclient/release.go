@@ -28,6 +28,16 @@ func (t *Table) CanCommitWith(ref Ref) bool {
 	return t.IsHeld(ref) || state.followsCommit && !state.isLost
 }
 
+// GetWaitingFence returns the fence whose release waits for a commit, or 0. key cannot be acquired before that commit.
+func (t *Table) GetWaitingFence(key namespace.Key) (fence uint64) {
+	for ref, state := range t.released[key.DirectoryID] {
+		if ref.Key == key && state.followsCommit {
+			fence = max(fence, ref.Fence)
+		}
+	}
+	return fence
+}
+
 // markLost returns the write that ends CanCommitWith for ref, whose release follows a commit.
 func (t *Table) markLost(ref Ref) replica.Record {
 	release := replica.Load[api.LeaseRelease](t.store, formatReleasedKey(ref))

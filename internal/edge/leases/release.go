@@ -33,16 +33,9 @@ func (m *Manager) ListReleased(shard *hubsession.Shard, followsCommit bool) []le
 // ReleaseLeases gives up fences for good, whether or not the table has them, and releases them in the background.
 func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) { m.ReleaseAfter(nil, refs...) }
 
-// CanReleaseAfter reports whether the leases of group can be released before its outcome is known. A repetition of its commit then needs none.
+// CanReleaseAfter reports whether the leases of group can be released before its outcome is known.
 func CanReleaseAfter(group *oplog.Group) bool {
-	return group.IsSent && !slices.ContainsFunc(group.Records, func(record *oplog.Record) bool {
-		return record.Mutation.GetFence() == 0 && !record.Mutation.GetCompanion() || record.Mutation.GetMode() != api.Mutation_NORMAL
-	})
-}
-
-// IsReleasing reports whether the hub has yet to acknowledge a release of key.
-func (m *Manager) IsReleasing(key namespace.Key) bool {
-	return slices.ContainsFunc(m.leaseTable.ListReleased(key.DirectoryID), func(ref leaseclient.Ref) bool { return ref.Key == key })
+	return group.IsSent && !slices.ContainsFunc(group.Records, func(record *oplog.Record) bool { return record.Mutation.GetMode() != api.Mutation_NORMAL })
 }
 
 // ReleaseAfter is ReleaseLeases for names whose last records are in groups, which satisfy CanReleaseAfter. The hub applies the

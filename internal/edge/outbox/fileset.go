@@ -98,12 +98,12 @@ func (p *Preparer) recallNames(keys []namespace.Key, group *oplog.Group, isNeedl
 	user := group.Records[0].Mutation.GetUser()
 	for batch := range slices.Chunk(keys, maxConcurrentRecalls) {
 		for _, key := range batch {
-			if !isNeedless() && p.leases.CoverName(key) == nil && !p.leases.IsReleasing(key) {
+			if !isNeedless() && p.leases.CoverName(key) == nil && p.leaseTable.GetWaitingFence(key) == 0 {
 				p.acquirer.AcquireInBackground(key, user)
 			}
 		}
 		for _, key := range batch {
-			if isNeedless() || p.leases.CoverName(key) != nil || p.leases.IsReleasing(key) {
+			if isNeedless() || p.leases.CoverName(key) != nil || p.leaseTable.GetWaitingFence(key) != 0 {
 				continue
 			}
 			op := &call.Operation{Caller: filesystem.Caller{MaxWait: provisionalWait}, Start: p.monitor.Now()}

@@ -131,6 +131,10 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 	if mutation.GetFence() != 0 || mutation.GetMode() != api.Mutation_NORMAL {
 		return nil
 	}
+	if fence := p.leaseTable.GetWaitingFence(key); fence != 0 && p.leaseTable.Get(key) == nil {
+		mutation.Fence = fence // as in the first attempt
+		return nil
+	}
 	if database, isJournal := namespace.GetDatabaseKey(key); isJournal && p.leases.CoverName(key) == nil {
 		// The lease on a journal comes only with that on its database; see leases.Manager.ReleaseJournals.
 		isOnBranch := func() bool { return p.tree.IsOnBranch(key) }

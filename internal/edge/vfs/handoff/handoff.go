@@ -162,7 +162,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			// The recall has overtaken its grant.
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
 			continue
-		case held == nil && s.leases.IsReleasing(key) && s.log.GetLast(key) != nil: // the hub waits for a commit
+		case held == nil && s.leaseTable.GetWaitingFence(key) != 0 && s.log.GetLast(key) != nil: // the hub waits for a commit
 			if s.ordering.DetectStall(probe) {
 				s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: probe.Refusal().Refusal})
 				return
