@@ -95,17 +95,19 @@ func (t *Table) Release(refs ...Ref) (releases []*api.LeaseRelease, position uin
 // ReleaseAfter is Release for leases that the hub must keep until commits have their outcomes.
 func (t *Table) ReleaseAfter(commits []*api.CommitRef, refs ...Ref) (releases []*api.LeaseRelease, position uint64) {
 	var writes []replica.Record
+	isInCall := map[Ref]bool{}
 	for _, ref := range refs {
 		if t.IsReleased(ref) {
 			continue
 		}
+		isInCall[ref] = true
 		release := &api.LeaseRelease{Key: ref.Key.Encode(), Fence: ref.Fence, IsTransient: t.transient[ref.Key] != nil && t.IsHeld(ref), After: commits}
 		for _, held := range t.listImplicit(ref) {
 			release.KeepNames = append(release.KeepNames, held.Key.Name)
 		}
 		if ref.Key.Name == "" { // a commit in flight may still need the directory lease's fence
 			for _, other := range t.SelectReleased(true, func(directoryID string) bool { return directoryID == ref.Key.DirectoryID }) {
-				if other.Fence == ref.Fence && other != ref {
+				if other.Fence == ref.Fence && !isInCall[other] {
 					release.KeepNames = append(release.KeepNames, other.Key.Name)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
+	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/vfs/hubcall"
 )
@@ -36,6 +37,12 @@ func (m *Manager) ReleaseLeases(refs ...leaseclient.Ref) { m.ReleaseAfter(nil, r
 // CanReleaseAfter reports whether the leases of group can be released before its outcome is known.
 func CanReleaseAfter(group *oplog.Group) bool {
 	return group.IsSent && !slices.ContainsFunc(group.Records, func(record *oplog.Record) bool { return record.Mutation.GetMode() != api.Mutation_NORMAL })
+}
+
+// IsReleaseWaiting reports whether the hub keeps the lease on key only for this office's commits.
+func (m *Manager) IsReleaseWaiting(key namespace.Key) bool {
+	fence := m.leaseTable.GetWaitingFence(key)
+	return fence != 0 && m.leaseTable.CanCommitWith(leaseclient.Ref{Key: key, Fence: fence})
 }
 
 // ReleaseAfter is ReleaseLeases for names whose last records are in groups, which satisfy CanReleaseAfter. The hub applies the
@@ -91,12 +98,14 @@ func (m *Manager) dropEndedCommits(request *api.ReleaseRequest) *api.ReleaseRequ
 	}
 	request = proto.CloneOf(request)
 	for _, release := range request.GetLeases() {
-		release.After = slices.DeleteFunc(release.After, func(commit *api.CommitRef) bool {
-			queue := m.log.GetQueue(namespace.DecodeKey(commit.GetKey()))
-			return len(queue) == 0 || queue[0].Group().OperationID != commit.GetOperationId()
-		})
+		release.After = slices.DeleteFunc(release.After, func(commit *api.CommitRef) bool { return !m.isInLog(commit) })
 	}
 	return request
+}
+
+func (m *Manager) isInLog(commit *api.CommitRef) bool {
+	queue := m.log.GetQueue(namespace.DecodeKey(commit.GetKey()))
+	return len(queue) > 0 && queue[0].Group().OperationID == commit.GetOperationId()
 }
 
 // sendReleases blocks until the hub has acknowledged releases, which are stored at position.
@@ -114,6 +123,11 @@ func (m *Manager) sendReleases(shard *hubsession.Shard, releases []*api.LeaseRel
 			requests = requests[1:]
 		} else {
 			m.monitor.Sleep(hubsession.ReconnectInterval)
+		}
+	}
+	for slices.ContainsFunc(releases[0].GetAfter(), m.isInLog) { // its records would count as changes under a lost lease
+		if m.monitor.Changed().WaitTimeout(monitor.PollInterval); m.monitor.IsClosed() {
+			return
 		}
 	}
 	m.leaseTable.AcknowledgeReleases(releases)
