@@ -51,7 +51,7 @@ func (r *rejection) keepSaves() (tookEffect bool) {
 	} else {
 		r.promoteUnkeptContents(byKey)
 	}
-	if r.hasSharedSet() && !r.group.salvaged { // a salvage can have gaps, and lacks the deletions
+	if r.changesSharedSet() && !r.group.salvaged { // a salvage can have gaps, and lacks the deletions
 		r.sharedCopies.copySets(ListSharedSaves(r.groupMutations), byKey)
 	} else if r.group.sharedSaves != nil {
 		r.sharedCopies.copySets(r.group.sharedSaves, byKey)

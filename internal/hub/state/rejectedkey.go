@@ -17,15 +17,20 @@ func (r *rejection) isUncontended(first *mutation) bool {
 	if r.isResent { // the lease table may be older than the first outcome
 		isFree = first.Fence != 0
 	}
-	return isFree && !r.hasSharedSet() && r.getName(first.key).Head.VersionId == first.BaseVersionId &&
+	return isFree && !r.hasLostSharedSet() && r.getName(first.key).Head.VersionId == first.BaseVersionId &&
 		!slices.ContainsFunc(r.group.mutations, func(m *mutation) bool { return m.key == first.key && m.FollowsRejectedRestriction })
 }
 
-// hasSharedSet reports whether another office has taken a shared set that the group changes, and may have relied on any member as it was.
-// A replayed or resent group, and one from before a restore, is rejected for another reason.
-func (r *rejection) hasSharedSet() bool {
-	return !r.group.isReplay && !r.isResent && !r.group.mustTakeEffect && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
-		return m.SharedSet != nil && !r.precedesRestore(m.Fence)
+// changesSharedSet reports whether the group changes a shared set for the first time, and so may only take effect whole.
+func (r *rejection) changesSharedSet() bool {
+	return !r.group.isReplay && !r.isResent && !r.group.mustTakeEffect && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool { return m.SharedSet != nil })
+}
+
+// hasLostSharedSet reports whether another office has taken a shared set that the group changes, and may have relied on any member as it was.
+// A group from before a restore is rejected for another reason, but its part in another shard may have been contested.
+func (r *rejection) hasLostSharedSet() bool {
+	return r.changesSharedSet() && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
+		return m.SharedSet != nil && (r.group.isPart || !r.precedesRestore(m.Fence))
 	})
 }
 
