@@ -119,6 +119,9 @@ func (p *Prefetcher) NoteOpenStart(op *call.Operation, opened *nodes.Node) {
 func (p *Prefetcher) NoteOpen(op *call.Operation, opened *nodes.Node) {
 	if opened.Link() != nodes.LinkHistoric {
 		p.noteInterest(p.describeOpen(op, opened))
+		if inode := opened.Inode(); inode.GetAuthor().GetOffice() != p.config.Office {
+			p.projects.allowance.NoteOpen(opened.Key(), inode.GetContent().GetSize())
+		}
 		p.noteActivity(NewRunKey(op.UID, op.Client, op.IsRemote), opened.Key())
 	}
 }

@@ -28,6 +28,7 @@ const (
 	// sweepIdleDelay without an open lets the sweep go on to the unlikely files.
 	sweepIdleDelay = 3 * time.Second
 	// So does sweepQuietDelay without an open that counts, because a backup or a polling program may run all night.
+	// It also lifts the limit of prefetch.Allowance.
 	sweepQuietDelay = time.Minute
 	// Planning takes at most 1/planPauseFactor of the time.
 	planPauseFactor    = 50
@@ -50,6 +51,7 @@ const (
 type projectTable struct {
 	interests    *prefetch.Interests
 	budget       prefetch.Budget
+	allowance    prefetch.Allowance
 	directoryIDs map[string]bool   // of the last plan
 	due          monitor.Condition // broadcast when interests change, the plan is outdated or a fetch ends
 	isOutdated   bool
@@ -72,8 +74,9 @@ func (p *Prefetcher) LoadProjects() {
 		p.primaryTerm.Apply(replica.NewPrefixDeletion(usedPrefix))
 	}
 	p.projects = projectTable{
-		interests: prefetch.NewInterests(stored), due: p.monitor.NewCondition(), isOutdated: len(stored) > 0, lastOpenTime: p.monitor.Now(), fetchedIDs: map[string]bool{},
-		budget: prefetch.Budget{RefillTime: replica.Load[wrapperspb.Int64Value](p.primaryTerm, refillTimeKey).GetValue()},
+		interests: prefetch.NewInterests(stored), due: p.monitor.NewCondition(), isOutdated: len(stored) > 0, lastOpenTime: p.monitor.Now(), changeTime: p.monitor.Now(),
+		fetchedIDs: map[string]bool{},
+		budget:     prefetch.Budget{RefillTime: replica.Load[wrapperspb.Int64Value](p.primaryTerm, refillTimeKey).GetValue()},
 	}
 	p.monitor.Spawn(p.runInterestWriter)
 	p.monitor.Spawn(p.runProjectSweeps)
@@ -131,6 +134,10 @@ func (p *Prefetcher) measureTimeUntilIdle() time.Duration {
 	return min(p.projects.lastOpenTime+sweepIdleDelay, p.projects.changeTime+sweepQuietDelay) - p.monitor.Now()
 }
 
+func (p *Prefetcher) areUsersWorking() bool {
+	return p.monitor.Now() < p.projects.changeTime+sweepQuietDelay
+}
+
 // runProjectSweeps plans and fetches whenever the office's interests or their files have changed.
 func (p *Prefetcher) runProjectSweeps() {
 	var nextPlanTime time.Duration
@@ -174,7 +181,14 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 		if p.isFetched(file.ContentID) {
 			continue
 		}
-		if !p.waitForSweepTurn(file.IsLikely(), nextPlanTime) || p.hubCalls.PreloadName(file.Key) != nil {
+		if !p.waitForSweepTurn(file.IsLikely(), nextPlanTime) {
+			return nextPlanTime
+		}
+		if p.areUsersWorking() && table.budget.PendingBytes+file.Size > table.allowance.GetAvailableBytes() {
+			table.isIncomplete = true
+			continue
+		}
+		if p.hubCalls.PreloadName(file.Key) != nil {
 			return nextPlanTime
 		}
 		p.fetchWhenLinkIsIdle(p.catalog.Get(file.Key))
@@ -253,16 +267,19 @@ func (p *Prefetcher) fetchWhenLinkIsIdle(entry *api.Entry) {
 	table.fetchedIDs[contentID] = contentID != ""
 	table.pendingCount++
 	fetch := p.config.Content.Prefetch(root, content.UrgencyIdle)
-	p.monitor.Spawn(func() { p.awaitIdleFetch(fetch, root, contentID) })
+	p.monitor.Spawn(func() { p.awaitIdleFetch(fetch, entry) })
 }
 
 // awaitIdleFetch blocks until fetch has ended, and returns its bytes to the budget.
-func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, root *api.Content, contentID string) {
-	table := &p.projects
+func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, entry *api.Entry) {
+	table, root, contentID := &p.projects, entry.GetInode().GetContent(), entry.GetInode().GetContentId()
 	var fetchedBytes uint64
 	if p.monitor.RunUnlocked(func() (err error) { fetchedBytes, err = fetch.Wait(); return err }) != nil {
 		delete(table.fetchedIDs, contentID)
 		table.isIncomplete = true
+	}
+	if p.areUsersWorking() {
+		table.allowance.NoteFetch(namespace.DecodeKey(entry.GetKey()), fetchedBytes)
 	}
 	if p.refreshBudget().FinishFetch(root.GetSize(), fetchedBytes, p.monitor.ReadWallTime()) && !p.monitor.IsClosed() {
 		p.primaryTerm.Apply(replica.NewRecord(refillTimeKey, wrapperspb.Int64(table.budget.RefillTime)))

@@ -14,6 +14,8 @@ import (
 const (
 	// The night ends when no downlink has been busy for over 1/quietDivisor of each second for bench.QuietTime.
 	quietDivisor = 100
+	// minNightTime outlasts the minute after which a filer prefetches without a limit.
+	minNightTime = 70 * time.Second
 	nightTimeout = 30 * time.Minute
 )
 
@@ -66,7 +68,7 @@ func (r *peakRun) runNight(ctx context.Context) error {
 	if err := r.cluster.WaitCommitted(ctx); err != nil {
 		return err
 	}
-	for startTime, busyTime := time.Now(), time.Now(); time.Since(busyTime) < bench.QuietTime; {
+	for startTime, busyTime := time.Now(), time.Now(); time.Since(busyTime) < bench.QuietTime || time.Since(startTime) < minNightTime; {
 		if time.Since(startTime) > nightTimeout {
 			return fmt.Errorf("the links are still busy after a night of %s; raise --night-megabits", nightTimeout)
 		}
