@@ -106,6 +106,24 @@ func TestLikelyFilesAreFetchedWhileUsersWork(t *testing.T) {
 	})
 }
 
+func TestUnreadFetchesAreLimitedWhileUsersWork(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		paths := formatPaths("p/%d.dwg", 8)
+		f.leeds.as(1).mkdir("p")
+		for _, filePath := range paths {
+			f.leeds.as(1).write(filePath, filePath+strings.Repeat(" ", 1_000_000))
+		}
+		f.waitUntilConverged()
+		recorder := f.perth.recordPrefetches()
+		f.perth.as(1).read(paths[0])
+		f.world.Sleep(30 * time.Second)
+		require.Len(t, recorder.Texts[content.UrgencyIdle], 4)
+		f.world.Sleep(2 * time.Minute)
+		require.Len(t, recorder.Texts[content.UrgencyIdle], len(paths))
+	})
+}
+
 func TestProjectSweepOfFullCacheStopsAtAllowance(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
