@@ -38,6 +38,16 @@ func TestSavesResumeAfterLossOfEitherMachine(t *testing.T) {
 	}
 }
 
+func TestFrozenStandbyEndsTheWaitOfAWriteOpen(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		b.process.Pause()
+		a.primaryTerm.Apply(replica.Record{Key: replica.PrefixUser + "x", Value: []byte("x")}) // so the confirmation has the timeout of an fsync
+		require.Less(t, o.measure(func() {
+			require.ErrorIs(t, a.primaryTerm.Confirm(replica.ClockReading{}, 0), replica.ErrNotPaired)
+		}), 900*time.Millisecond+4*wanDelay)
+	})
+}
+
 func TestShortStallsCauseNoFailover(t *testing.T) {
 	runPair(t, func(o *testOffice, a, _ *testMachine) {
 		primaryTerm := a.primaryTerm

@@ -167,6 +167,8 @@ type testPeer struct {
 	counter *callCounter
 }
 
+func (p testPeer) CancelCalls() { p.host.CancelCalls(p.partner) }
+
 func (p testPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
 	p.counter.callCount++
 	p.counter.payloadCount += len(request.GetAppend().GetPayloads())

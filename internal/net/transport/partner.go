@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,19 +18,36 @@ type Partner struct {
 	segments              api.SegmentServiceClient
 	// segmentSlots leave the partner a handler for probes, so that a slow disk does not look like a dead connection.
 	segmentSlots *semaphore.Weighted
+	scope        atomic.Pointer[callScope]
+}
+
+// callScope has the calls between two CancelCalls.
+type callScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // NewPartner returns a client that keeps large files and long catch-ups off the connection that confirms opens and saves.
 func NewPartner(recordConn, catchUpConn, segmentConn *Conn) *Partner {
-	return &Partner{
+	p := &Partner{
 		records: api.NewPartnerClient(recordConn), largeRecords: api.NewPartnerClient(catchUpConn),
 		segments: api.NewSegmentServiceClient(segmentConn), segmentSlots: semaphore.NewWeighted(maxDirectCallCount * 3 / 4),
+	}
+	p.CancelCalls()
+	return p
+}
+
+// CancelCalls implements partnerlink.Peer.
+func (p *Partner) CancelCalls() {
+	ctx, cancel := context.WithCancel(context.Background())
+	if previous := p.scope.Swap(&callScope{ctx, cancel}); previous != nil {
+		previous.cancel()
 	}
 }
 
 // Call implements partnerlink.Peer.
 func (p *Partner) Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(p.scope.Load().ctx, timeout)
 	defer cancel()
 	if proto.Size(request) > maxDirectRequestBytes {
 		return p.largeRecords.Call(ctx, request)

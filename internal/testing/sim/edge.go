@@ -71,6 +71,8 @@ func (p pairPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.Pa
 	})
 }
 
+func (p pairPeer) CancelCalls() { p.host.CancelCalls(p.partner) }
+
 func (p pairPeer) callContent(serve func(*simcontent.Store) error) error {
 	result, err := p.host.Call(p.partner, 3*time.Second, func(server any) any { return serve(server.(edgeServer).content) })
 	if result != nil {

@@ -45,6 +45,8 @@ type Peer interface {
 	// Call blocks until the response arrives or timeout passes. Calls may be concurrent, and a
 	// message may have up to MaxMessageBytes.
 	Call(request *api.PairRequest, timeout time.Duration) (*api.PairResponse, error)
+	// CancelCalls does not block. It fails the calls in progress.
+	CancelCalls()
 }
 
 // Config holds the dependencies of a Link.
@@ -75,6 +77,7 @@ type Link struct {
 	lateUntil     time.Duration // see IsSlow
 	isPrimarySlow bool          // by its last request
 	rejoinTime    time.Duration
+	cancelCount   uint64
 	rejoinDelay   time.Duration
 	isFull        bool
 }
@@ -131,15 +134,16 @@ func (l *Link) RetryWhileStarved(timeout time.Duration, attempt func(timeout tim
 	timeout += extraTimeout
 	runClock := l.config.Monitor.RunClock()
 	startTime, runDeadline := l.config.Monitor.Now(), runClock.Now()+timeout
+	cancelCount := l.cancelCount
 	for remaining := timeout; ; {
 		err := attempt(remaining * runClock.GetSlowdown())
-		if err == nil {
-			return nil
+		if err == nil || l.cancelCount != cancelCount {
+			return err
 		}
 		remaining = runDeadline - runClock.Now()
 		lostTime := l.config.Monitor.Now() - startTime - (timeout - remaining)
 		if max(lostTime, extraTimeout) <= monitor.MaxTickDelay && !runClock.IsStarved() || remaining < starvedRetryDelay ||
-			!l.config.Monitor.Sleep(starvedRetryDelay) {
+			!l.config.Monitor.Sleep(starvedRetryDelay) || l.cancelCount != cancelCount {
 			return err
 		}
 	}

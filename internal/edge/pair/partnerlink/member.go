@@ -48,7 +48,10 @@ func (l *Link) ObserveJoin(sender *api.PairMember) {
 func (l *Link) ObservePrimaryLoss() { l.member, l.isPrimarySlow = nil, false }
 
 // ObserveStandbyLoss records the end of a stream to the partner that began at startTime.
+// It ends that stream's calls, in which users may be waiting.
 func (l *Link) ObserveStandbyLoss(cause error, startTime time.Duration) {
+	l.cancelCount++
+	l.config.Peer.CancelCalls()
 	l.member, l.isFull = nil, errors.Is(cause, content.ErrNoSpace)
 	if errors.Is(cause, ErrStorage) {
 		now := l.config.Monitor.Now()

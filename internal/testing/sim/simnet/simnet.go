@@ -6,6 +6,7 @@ package simnet
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"leasefs/internal/core/sched"
@@ -51,6 +52,7 @@ type Host struct {
 	Server any
 	// IsSilent makes a killed host ignore calls, as after a power loss, instead of refusing them.
 	IsSilent bool
+	calls    []*call // in progress
 }
 
 // New returns a Network whose links take 100 to 200 µs until they are changed.
@@ -83,6 +85,7 @@ func (noLocker) Unlock() {}
 type call struct {
 	network  *Network
 	cond     sched.Cond
+	to       string
 	isDone   bool
 	response any
 	err      error
@@ -94,7 +97,9 @@ func (h *Host) Call(to string, timeout time.Duration, serve func(server any) any
 	if h.process.IsKilled() {
 		return nil, ErrConnectionLost
 	}
-	c := &call{network: n, cond: h.process.NewCond(noLocker{})}
+	c := &call{network: n, to: to, cond: h.process.NewCond(noLocker{})}
+	h.calls = append(h.calls, c)
+	defer func() { h.calls = slices.DeleteFunc(h.calls, func(other *call) bool { return other == c }) }()
 	forward, backward := n.Link(h.name, to), n.Link(to, h.name)
 	deliver := func() {
 		target := n.hosts[to]
@@ -120,6 +125,15 @@ func (h *Host) Call(to string, timeout time.Duration, serve func(server any) any
 		return nil, ErrTimeout
 	}
 	return c.response, c.err
+}
+
+// CancelCalls fails the calls in progress to the host named to. Their requests may still arrive.
+func (h *Host) CancelCalls(to string) {
+	for _, c := range h.calls {
+		if c.to == to {
+			c.finish(nil, ErrConnectionLost)
+		}
+	}
 }
 
 func (c *call) transmit(link *Link, deliver func()) {
