@@ -94,7 +94,7 @@ func TestOversizedInputIsRefusedUnderAMemoryCap(t *testing.T) {
 	for err == nil {
 		_, err = stream.Recv()
 	}
-	require.ErrorContains(t, err, "bytes of memory")
+	require.ErrorContains(t, err, "more than 1024 chunks")
 
 	content, path := f.writeFile(0, "plan", 1000), f.Path(0, "plan")
 	require.ErrorIs(t, os.WriteFile(f.Path(0, strings.Repeat("a", 1000)), nil, 0o666), unix.ENAMETOOLONG)

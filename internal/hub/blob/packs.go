@@ -50,9 +50,12 @@ func validatePackID(packID string) error {
 	return nil
 }
 
-// decodeChunkList returns chunks whose Data is within message. It stops at one more than a pack can hold.
+// decodeChunkList returns chunks whose Data is within message.
 func decodeChunkList(message []byte) (chunks []*api.EncodedChunk, err error) {
-	for len(message) > 0 && len(chunks) <= chunk.MaxPackChunkCount {
+	for len(message) > 0 {
+		if len(chunks) > chunk.MaxPackChunkCount {
+			return nil, fmt.Errorf("%w: pack has more than %d chunks", errInvalidRequest, chunk.MaxPackChunkCount)
+		}
 		var encoded *api.EncodedChunk
 		if encoded, message, err = wire.ConsumeChunk(message); err != nil {
 			return nil, fmt.Errorf("%w: decode chunk list: %w", errInvalidRequest, err)
