@@ -244,12 +244,15 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 			err = l.acquirer.AcquireForUser(op, key)
 			isGranted = err == nil
 		}
+		busy, isBusy := errors.AsType[*filesystem.BusyError](err)
+		isHolderUnreachable := isBusy && busy.Refusal.GetUnreachable()
 		if session := l.edits.GetSession(key); call.IsRefusal(err) && session != nil && session.State().HasMember(op.UID) && (!name.WasBranch || !session.State().IsBranch()) {
+			if isHolderUnreachable && session.State().Lease == editsession.Provisional {
+				return l.lockWhileCutOff(op, name) // it has had no lease to lose, and its grant will show whether the name has changed
+			}
 			l.edits.MarkLost(session) // the name went to another office during the wait
 			continue
 		}
-		busy, isBusy := errors.AsType[*filesystem.BusyError](err)
-		isHolderUnreachable := isBusy && busy.Refusal.GetUnreachable()
 		if (isHolderUnreachable || errors.Is(err, filesystem.ErrCutOff)) && l.policy.IsOwnTemporary(op.UID, key) && !l.policy.MayShowOutdatedVersion(op, name) {
 			return l.lockWhileCutOff(op, name)
 		}
