@@ -22,7 +22,9 @@ const (
 	minBacklogBytes = 4 << 20
 	// maxUnprovenBacklogBytes applies while most bytes need no transfer, which says nothing of the next ones.
 	maxUnprovenBacklogBytes = 16 << 20
-	backlogPollTime         = 5 * time.Millisecond
+	// maxPassFailureCount tells a link that is down from one stall, during which a writer could get gigabytes ahead.
+	maxPassFailureCount = 2
+	backlogPollTime     = 5 * time.Millisecond
 )
 
 // earlyUploadState follows the writes to a file, whose bytes are uploaded in passes while the application is
@@ -33,10 +35,10 @@ type earlyUploadState struct {
 	unsentBytes  uint64 // written since the start of the last pass
 	writtenBytes uint64
 
-	isRunning  bool // a pass is, and has not let the next one begin
-	hasStarted bool
-	hasFailed  bool              // the last pass that ended did
-	transfer   *content.Transfer // of the last pass until it ends, which covers all that earlier ones have in flight
+	isRunning    bool // a pass is, and has not let the next one begin
+	hasStarted   bool
+	failureCount int               // of consecutive passes
+	transfer     *content.Transfer // of the last pass until it ends, which covers all that earlier ones have in flight
 
 	durableBytes, sentBytes recentGrowth
 }
@@ -114,7 +116,7 @@ func (f *file) isBacklogFull() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state := &f.earlyUpload
-	if !state.hasStarted || state.hasFailed || f.isClosed || !f.isSolo() {
+	if !state.hasStarted || state.failureCount >= maxPassFailureCount || f.isClosed || !f.isSolo() {
 		return false
 	}
 	f.startPassIfDueLocked()
@@ -138,6 +140,7 @@ func (f *file) runEarlyUploadPass() {
 	if !isSolo || state.writeEnd-state.passEnd >= state.unsentBytes/2 {
 		pass.View.Size = min(pass.View.Size, state.writeEnd)
 	}
+	overlapsNextPass := isSolo && state.failureCount == 0
 	pass.Transfer.RemainingBytes.Store(state.unsentBytes + state.countBytesInFlight())
 	state.passEnd, state.unsentBytes, state.transfer = state.writeEnd, 0, pass.Transfer
 	truncateCount := f.truncateCount
@@ -153,7 +156,7 @@ func (f *file) runEarlyUploadPass() {
 		return f.truncateCount != truncateCount
 	}
 	waitUntilDurable, err := store.uploader.StartEarly(pass)
-	if err == nil && isSolo && !f.hasEarlyUploadFailed() {
+	if err == nil && overlapsNextPass {
 		f.allowNextPass()
 	} else {
 		defer f.allowNextPass()
@@ -161,21 +164,26 @@ func (f *file) runEarlyUploadPass() {
 	if err == nil {
 		err = waitUntilDurable()
 	}
-	f.mutex.Lock()
-	if state.hasFailed = err != nil; state.transfer == pass.Transfer {
-		state.transfer = nil
-	}
-	f.mutex.Unlock()
 	if err != nil {
 		store.config.Logger.Debug("early upload failed", "error", err)
+	}
+	if failureCount := f.finishPass(pass.Transfer, err); err != nil && (failureCount >= maxPassFailureCount || !isSolo) {
 		store.tasks.Sleep(earlyUploadRetryTime)
 	}
 }
 
-func (f *file) hasEarlyUploadFailed() bool {
+// finishPass returns to the backlog what the pass with transfer has left, unless a later pass covers that.
+func (f *file) finishPass(transfer *content.Transfer, err error) (failureCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.earlyUpload.hasFailed
+	state := &f.earlyUpload
+	if state.transfer == transfer {
+		state.transfer, state.unsentBytes = nil, min(state.unsentBytes+transfer.RemainingBytes.Load(), f.view.Size)
+		if state.failureCount++; err == nil {
+			state.failureCount = 0
+		}
+	}
+	return state.failureCount
 }
 
 func (f *file) allowNextPass() {

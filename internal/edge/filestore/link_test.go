@@ -87,7 +87,7 @@ func TestWriterWithoutAStandbyWaitsForTheLinkUnlessItIsDown(t *testing.T) {
 		})
 		startTime := time.Now()
 		stageBytes(t, m, generateBytes(2, len(data)))
-		require.Less(t, time.Since(startTime), 5*time.Second)
+		require.Less(t, time.Since(startTime), maxPassFailureCount*4*time.Second+time.Second)
 	})
 }
 

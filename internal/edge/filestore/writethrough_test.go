@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -104,4 +105,38 @@ func openBehind(t *testing.T, link *slowLink) *machine {
 	}
 	m.crash(t, 0)
 	return m
+}
+
+func TestWriterWithoutAStandbyStaysBehindTheLinkAfterADisturbance(t *testing.T) {
+	const fileBytes = 24 << 20
+	for name, disturb := range map[string]func(*fakeHub, *machine, content.File){
+		"stall": func(hub *fakeHub, _ *machine, _ content.File) {
+			endTime := time.Now().Add(4 * time.Second)
+			hub.intercept(func(context.Context, packstore.PriorityFunc) error {
+				if time.Now().After(endTime) {
+					return nil
+				}
+				time.Sleep(time.Until(endTime))
+				return packstore.ErrUnavailable
+			})
+		},
+		"upload of a checkpoint": func(_ *fakeHub, m *machine, target content.File) {
+			draft := target.Snapshot()
+			go func() { must(m.Upload(draft, nil)) }()
+			synctest.Wait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+				m, data := openBehind(t, &slowLink{Client: hub, bytesPerSecond: 1 << 20}), generateBytes(1, fileBytes)
+				target := m.Open(nil)
+				defer target.Close()
+				writeAt(t, target, data[:100_000], 0)
+				disturb(hub, m, target)
+				writeAt(t, target, data[100_000:], 100_000)
+				require.Greater(t, hub.bytesUp.Load(), int64(fileBytes-2*minBacklogBytes))
+				requireDraft(t, newMachine(t, hub, 0), content.NewDraft(uploadDraft(t, m, target.Snapshot())), data)
+			})
+		})
+	}
 }

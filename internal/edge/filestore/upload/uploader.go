@@ -82,11 +82,13 @@ type EarlyPass struct {
 }
 
 // StartEarly blocks until the last chunks of pass are in flight. It leaves checkpoints from which the upload of a later
-// draft continues. It stops, without an error, when pass is obsolete or such an upload begins.
+// draft continues. It stops, without an error, when pass is obsolete, or is speculative and such an upload begins.
 func (u *Uploader) StartEarly(pass EarlyPass) (waitUntilDurable func() error, err error) {
 	early := u.newUpload(pass.View, pass.LineageID, pass.Transfer)
 	early.isSpeculative = pass.IsSpeculative
-	early.shouldStop = func() bool { return pass.IsObsolete() || u.config.Checkpoints.IsUploading(pass.LineageID) }
+	early.shouldStop = func() bool {
+		return pass.IsObsolete() || pass.IsSpeculative && u.config.Checkpoints.IsUploading(pass.LineageID)
+	}
 	if _, err := early.submit(); err != nil && !errors.Is(err, errEarlyUploadStopped) {
 		return nil, err
 	}
