@@ -2343,6 +2343,7 @@ type AcquireResponse struct {
 	Entries            []*Entry         `protobuf:"bytes,30,rep,name=entries,proto3" json:"entries,omitempty"`
 	IsDirectoryRemoved bool             `protobuf:"varint,60,opt,name=is_directory_removed,json=isDirectoryRemoved,proto3" json:"is_directory_removed,omitempty"` // the commit of a granted name would restore its directory
 	Then               *AcquireResponse `protobuf:"bytes,170,opt,name=then,proto3" json:"then,omitempty"`                                                         // unset if that request has failed
+	Chunks             []*EncodedChunk  `protobuf:"bytes,171,rep,name=chunks,proto3" json:"chunks,omitempty"`                                                     // in then: some data chunks of its entries
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2415,6 +2416,13 @@ func (x *AcquireResponse) GetIsDirectoryRemoved() bool {
 func (x *AcquireResponse) GetThen() *AcquireResponse {
 	if x != nil {
 		return x.Then
+	}
+	return nil
+}
+
+func (x *AcquireResponse) GetChunks() []*EncodedChunk {
+	if x != nil {
+		return x.Chunks
 	}
 	return nil
 }
@@ -6735,7 +6743,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x04then\x18\xaa\x01 \x01(\v2\x17.leasefs.AcquireRequestR\x04then\x12\x1d\n" +
 	"\n" +
 	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\x12&\n" +
-	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\x85\x02\n" +
+	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\xb5\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x1f\n" +
@@ -6743,7 +6751,8 @@ const file_hub_proto_rawDesc = "" +
 	"hasEntries\x12(\n" +
 	"\aentries\x18\x1e \x03(\v2\x0e.leasefs.EntryR\aentries\x120\n" +
 	"\x14is_directory_removed\x18< \x01(\bR\x12isDirectoryRemoved\x12-\n" +
-	"\x04then\x18\xaa\x01 \x01(\v2\x18.leasefs.AcquireResponseR\x04thenJ\x04\b\x03\x10\x04\"\x81\x02\n" +
+	"\x04then\x18\xaa\x01 \x01(\v2\x18.leasefs.AcquireResponseR\x04then\x12.\n" +
+	"\x06chunks\x18\xab\x01 \x03(\v2\x15.leasefs.EncodedChunkR\x06chunksJ\x04\b\x03\x10\x04\"\x81\x02\n" +
 	"\x05Grant\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12$\n" +
@@ -7219,10 +7228,11 @@ var file_hub_proto_goTypes = []any{
 	(*InspectResponse)(nil),        // 83: leasefs.InspectResponse
 	(*User)(nil),                   // 84: leasefs.User
 	(*Entry)(nil),                  // 85: leasefs.Entry
-	(*Content)(nil),                // 86: leasefs.Content
-	(*Inode)(nil),                  // 87: leasefs.Inode
-	(*Move)(nil),                   // 88: leasefs.Move
-	(*ListFilter)(nil),             // 89: leasefs.ListFilter
+	(*EncodedChunk)(nil),           // 86: leasefs.EncodedChunk
+	(*Content)(nil),                // 87: leasefs.Content
+	(*Inode)(nil),                  // 88: leasefs.Inode
+	(*Move)(nil),                   // 89: leasefs.Move
+	(*ListFilter)(nil),             // 90: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -7299,101 +7309,102 @@ var file_hub_proto_depIdxs = []int32{
 	24,  // 71: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
 	85,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
 	23,  // 73: leasefs.AcquireResponse.then:type_name -> leasefs.AcquireResponse
-	78,  // 74: leasefs.Grant.key:type_name -> leasefs.Key
-	85,  // 75: leasefs.Grant.entry:type_name -> leasefs.Entry
-	26,  // 76: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	78,  // 77: leasefs.LeaseRelease.key:type_name -> leasefs.Key
-	27,  // 78: leasefs.LeaseRelease.after:type_name -> leasefs.CommitRef
-	78,  // 79: leasefs.CommitRef.key:type_name -> leasefs.Key
-	15,  // 80: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
-	30,  // 81: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	78,  // 82: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
-	15,  // 83: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
-	85,  // 84: leasefs.WaitRecallsResponse.awaited_contents:type_name -> leasefs.Entry
-	15,  // 85: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
-	15,  // 86: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
-	6,   // 87: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
-	32,  // 88: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	86,  // 89: leasefs.RecallProgress.partial:type_name -> leasefs.Content
-	43,  // 90: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
-	42,  // 91: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
-	38,  // 92: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
-	37,  // 93: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
-	43,  // 94: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
-	34,  // 95: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
-	15,  // 96: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
-	15,  // 97: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
-	87,  // 98: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
-	41,  // 99: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	85,  // 100: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
-	40,  // 101: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
-	39,  // 102: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
-	74,  // 103: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	85,  // 104: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	84,  // 105: leasefs.DocumentTree.user:type_name -> leasefs.User
-	78,  // 106: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	78,  // 107: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	78,  // 108: leasefs.Mutation.key:type_name -> leasefs.Key
-	87,  // 109: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	84,  // 110: leasefs.Mutation.user:type_name -> leasefs.User
-	1,   // 111: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
-	47,  // 112: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
-	46,  // 113: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	78,  // 114: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	88,  // 115: leasefs.Mutation.moves:type_name -> leasefs.Move
-	45,  // 116: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
-	44,  // 117: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	87,  // 118: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	78,  // 119: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	78,  // 120: leasefs.SharedSet.key:type_name -> leasefs.Key
-	87,  // 121: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	85,  // 122: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	85,  // 123: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	50,  // 124: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	78,  // 125: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 126: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	85,  // 127: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	54,  // 128: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	85,  // 129: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	78,  // 130: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	85,  // 131: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	78,  // 132: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	78,  // 133: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	59,  // 134: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	78,  // 135: leasefs.ListPage.start:type_name -> leasefs.Key
-	85,  // 136: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 137: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	84,  // 138: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 139: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 140: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 141: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	84,  // 142: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 143: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	85,  // 144: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	78,  // 145: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	85,  // 146: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	78,  // 147: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	89,  // 148: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	67,  // 149: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	78,  // 150: leasefs.Lock.key:type_name -> leasefs.Key
-	84,  // 151: leasefs.Lock.user:type_name -> leasefs.User
-	84,  // 152: leasefs.Lock.waiters:type_name -> leasefs.User
-	32,  // 153: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	89,  // 154: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	70,  // 155: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	78,  // 156: leasefs.Conflict.original:type_name -> leasefs.Key
-	78,  // 157: leasefs.Conflict.copy:type_name -> leasefs.Key
-	84,  // 158: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 159: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	85,  // 160: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	85,  // 161: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	85,  // 162: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	86,  // 163: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	164, // [164:164] is the sub-list for method output_type
-	164, // [164:164] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	86,  // 74: leasefs.AcquireResponse.chunks:type_name -> leasefs.EncodedChunk
+	78,  // 75: leasefs.Grant.key:type_name -> leasefs.Key
+	85,  // 76: leasefs.Grant.entry:type_name -> leasefs.Entry
+	26,  // 77: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
+	78,  // 78: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	27,  // 79: leasefs.LeaseRelease.after:type_name -> leasefs.CommitRef
+	78,  // 80: leasefs.CommitRef.key:type_name -> leasefs.Key
+	15,  // 81: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
+	30,  // 82: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
+	78,  // 83: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	15,  // 84: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
+	85,  // 85: leasefs.WaitRecallsResponse.awaited_contents:type_name -> leasefs.Entry
+	15,  // 86: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
+	15,  // 87: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
+	6,   // 88: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
+	32,  // 89: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
+	87,  // 90: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	43,  // 91: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
+	42,  // 92: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
+	38,  // 93: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
+	37,  // 94: leasefs.CommitRequest.copy_limits:type_name -> leasefs.CopyLimit
+	43,  // 95: leasefs.CommitRequest.shared_saves:type_name -> leasefs.Mutation
+	34,  // 96: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
+	15,  // 97: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
+	15,  // 98: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
+	88,  // 99: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	41,  // 100: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
+	85,  // 101: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	40,  // 102: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
+	39,  // 103: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
+	74,  // 104: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
+	85,  // 105: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	84,  // 106: leasefs.DocumentTree.user:type_name -> leasefs.User
+	78,  // 107: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	78,  // 108: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	78,  // 109: leasefs.Mutation.key:type_name -> leasefs.Key
+	88,  // 110: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	84,  // 111: leasefs.Mutation.user:type_name -> leasefs.User
+	1,   // 112: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
+	47,  // 113: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
+	46,  // 114: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
+	78,  // 115: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	89,  // 116: leasefs.Mutation.moves:type_name -> leasefs.Move
+	45,  // 117: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
+	44,  // 118: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
+	88,  // 119: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	78,  // 120: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	78,  // 121: leasefs.SharedSet.key:type_name -> leasefs.Key
+	88,  // 122: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	85,  // 123: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	85,  // 124: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	50,  // 125: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	78,  // 126: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 127: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	85,  // 128: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	54,  // 129: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	85,  // 130: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	78,  // 131: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	85,  // 132: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	78,  // 133: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	78,  // 134: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	59,  // 135: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	78,  // 136: leasefs.ListPage.start:type_name -> leasefs.Key
+	85,  // 137: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 138: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	84,  // 139: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 140: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	15,  // 141: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 142: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	84,  // 143: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 144: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	85,  // 145: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	78,  // 146: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	85,  // 147: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	78,  // 148: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	90,  // 149: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	67,  // 150: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	78,  // 151: leasefs.Lock.key:type_name -> leasefs.Key
+	84,  // 152: leasefs.Lock.user:type_name -> leasefs.User
+	84,  // 153: leasefs.Lock.waiters:type_name -> leasefs.User
+	32,  // 154: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	90,  // 155: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	70,  // 156: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	78,  // 157: leasefs.Conflict.original:type_name -> leasefs.Key
+	78,  // 158: leasefs.Conflict.copy:type_name -> leasefs.Key
+	84,  // 159: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 160: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	85,  // 161: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	85,  // 162: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	85,  // 163: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	87,  // 164: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	165, // [165:165] is the sub-list for method output_type
+	165, // [165:165] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

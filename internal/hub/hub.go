@@ -59,6 +59,7 @@ type Config struct {
 	Verifier       ContentVerifier                   // required if garbage is ever collected
 	ReportPeerLoss func(node string)                 // see multiraft.Config
 	HasPack        func(packID string) (bool, error) // blocks; required if a filer names packs that are in flight
+	ReadChunks     ChunkReader                       // lets the grant of a shared set carry its small members
 	UsageInterval  time.Duration                     // between a machine's reports of the contents that it uses
 }
 

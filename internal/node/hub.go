@@ -58,6 +58,12 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	peers := newHubLinks(p)
 	peers.update(list)
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
+	blobServer := blob.NewServer(blob.Options{
+		GetWindowBytes: transport.GetWindowBytes,
+		Store:          objects,
+		GetOffice:      func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
+		Logger:         p.logger,
+	})
 	hubNode, err := hub.NewNode(hub.Config{
 		Node:          hubConfig.Name,
 		Nodes:         listHubNames(list),
@@ -77,6 +83,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Logger:        p.logger,
 
 		ReportPeerLoss: server.ReportLostNode,
+		ReadChunks:     blobServer.LoadChunks,
 	})
 	if err != nil {
 		return err
@@ -91,12 +98,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	issuer.Register(server)
 	server.ServeControl(p.metrics.ObserveControl(hubNode.Handle), issuer.AwaitRevocations)
 	server.ServeHubPeers(hubNode.HandleRaft, hubNode.HandleForward)
-	api.RegisterBlobServer(server.Allow(transport.AnyEdge), blob.NewServer(blob.Options{
-		GetWindowBytes: transport.GetWindowBytes,
-		Store:          objects,
-		GetOffice:      func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
-		Logger:         p.logger,
-	}))
+	api.RegisterBlobServer(server.Allow(transport.AnyEdge), blobServer)
 	reports := &report.Server{
 		FindContact:    server.FindContact,
 		GetRevocations: p.credentials.Revocations,

@@ -125,3 +125,9 @@ type ChunkLister interface {
 	// ListChunks blocks, and returns the data chunks and holes of root in order.
 	ListChunks(root *api.Content) ([]*api.ChunkRef, error)
 }
+
+// ChunkReceiver is implemented by a Store that can take chunks from a response of the hub.
+type ChunkReceiver interface {
+	// AddChunks blocks. It caches those of chunks that root lists and that have their hash.
+	AddChunks(root *api.Content, chunks []*api.EncodedChunk)
+}

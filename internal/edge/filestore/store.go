@@ -219,6 +219,11 @@ func (s *Store) ListChunks(root *api.Content) ([]*api.ChunkRef, error) {
 	return s.fetcher.ListChunks(root)
 }
 
+// AddChunks implements content.ChunkReceiver.
+func (s *Store) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
+	s.fetcher.AddChunks(root, chunks)
+}
+
 // GetPinProgress implements content.Store.
 func (s *Store) GetPinProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool) {
 	return s.retention.GetPinProgress(base)

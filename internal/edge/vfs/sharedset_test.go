@@ -126,6 +126,20 @@ func TestLogIsWrittenInPlaceOnlyWhileOneOfficeHasWrittenAllOfIt(t *testing.T) {
 	})
 }
 
+func TestTimesOfALogOfSeveralOfficesMoveNoLease(t *testing.T) {
+	runWithModel(t, func(f *testCluster, alice, bob participant) {
+		require.NoError(t, bob.tryLog("b"))
+		require.NoError(t, alice.tryLog("a"))
+		f.waitUntilConverged()
+		f.perth.IsCut = true
+		before := bob.stat(logPath)
+		after, err := bob.fs.SetAttributes(bob.caller, before.Node, 0, filesystem.Change{ModifyTime: new(time.Unix(1, 0))})
+		require.NoError(t, err)
+		require.Equal(t, before.Inode.GetModifyTime(), after.Inode.GetModifyTime())
+		f.perth.IsCut = false
+	})
+}
+
 func TestLogThatAnotherOfficeHasEmptiedGetsNoGap(t *testing.T) {
 	runWithModel(t, func(f *testCluster, alice, bob participant) {
 		_, err := bob.fs.SetAttributes(bob.caller, bob.stat(logPath).Node, bob.log, filesystem.Change{Size: new(uint64(0))})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -173,4 +174,28 @@ func FuzzPutPack(f *testing.F) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+// stalledStore ignores the context of a read, as a disk does.
+type stalledStore struct {
+	objectstore.Store
+	resumed chan struct{}
+}
+
+func (s stalledStore) Get(_ context.Context, key string, offset, length int64) ([]byte, error) {
+	<-s.resumed
+	return s.Store.Get(context.Background(), key, offset, length)
+}
+
+func TestLoadChunksEndsAtItsTimeout(t *testing.T) {
+	store, chunks := stalledStore{newStore(t), make(chan struct{})}, newChunks("a")
+	require.NoError(t, putChunks(t, newPackRepository(store.Store), chunks))
+	server := NewServer(Options{Store: store})
+	refs := []*api.ChunkRef{{Hash: chunks[0].Hash, Length: uint64(chunks[0].Length), PackId: testPackID}}
+	_, err := server.LoadChunks(refs, time.Millisecond)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	close(store.resumed)
+	loaded, err := server.LoadChunks(refs, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, chunks[0].Hash, loaded[0].Hash)
 }

@@ -224,6 +224,22 @@ func (s *Server) convertError(ctx context.Context, err error) error {
 	return status.Error(code, err.Error())
 }
 
+// LoadChunks returns a few chunks for a response of the hub node, within timeout even if the object store stalls.
+func (s *Server) LoadChunks(refs []*api.ChunkRef, timeout time.Duration) ([]*api.EncodedChunk, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	memory := s.budget.newReservation("")
+	defer memory.release()
+	var chunks []*api.EncodedChunk
+	if err := s.runWithHeartbeat(ctx, &caller{startTime: time.Now()}, memory, func() error { return nil }, func(ctx context.Context) (err error) {
+		chunks, err = s.packs.loadChunks(ctx, refs, nil)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return chunks, nil
+}
+
 func (s *Server) newCaller(ctx context.Context) *caller {
 	return &caller{office: s.options.GetOffice(ctx), startTime: time.Now()}
 }

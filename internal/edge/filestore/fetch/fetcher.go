@@ -134,6 +134,20 @@ func (f *Fetcher) PutLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, 
 	}
 }
 
+// AddChunks implements content.ChunkReceiver.
+func (f *Fetcher) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
+	for _, ref := range root.GetChunks() {
+		index := slices.IndexFunc(chunks, func(encoded *api.EncodedChunk) bool { return bytes.Equal(encoded.GetHash(), ref.GetHash()) })
+		if index < 0 || f.IsLocal(ref) {
+			continue
+		}
+		if data, err := chunk.Decode(chunks[index], nil); err == nil {
+			f.PutLocal(ref, data, chunk.ComputeSketch(data), cache.NoReader)
+			bufferpool.Put(data)
+		}
+	}
+}
+
 func (f *Fetcher) selectMissing(refs []*api.ChunkRef) []*api.ChunkRef {
 	return slices.DeleteFunc(slices.Clone(refs), f.IsLocal)
 }

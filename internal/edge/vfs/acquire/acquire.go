@@ -245,6 +245,7 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 		request.Then = a.beginMembersRequest(key, request.GetUser())
 		resetCount := a.hub.ResetCount()
 		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
+		a.storeCarriedChunks(response.GetAcquire().GetThen())
 		members := a.finishMembersRequest(request.GetThen(), response.GetAcquire().GetThen(), resetCount)
 		if request.GetIsSpeculative() && running.hasHadWaiter && control.GetCode(err) == api.HubError_BUSY {
 			continue // an operation has joined, for which the hub may revoke the name

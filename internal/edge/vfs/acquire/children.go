@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/leaseclient"
 )
 
@@ -30,6 +31,18 @@ func (a *Acquirer) beginMembersRequest(leaseKey namespace.Key, user *api.User) *
 	a.acquisitions[directory] = &Acquisition{finished: a.monitor.NewCondition()} // a recall that overtakes the grant waits for it
 	a.leases.BeginRequest(directory)
 	return &api.AcquireRequest{Key: directory.Encode(), User: user, Generation: shard.Generation(), FeedCursor: shard.Cursor(), RecallsDirectory: true, IsForSet: true}
+}
+
+// storeCarriedChunks may block. It saves the holder the download of the members that response has.
+func (a *Acquirer) storeCarriedChunks(response *api.AcquireResponse) {
+	if receiver, isReceiver := a.config.Content.(content.ChunkReceiver); isReceiver && len(response.GetChunks()) > 0 {
+		_ = a.monitor.RunUnlocked(func() error { // the caller's next wait reports a closed file system
+			for _, entry := range response.GetEntries() {
+				receiver.AddChunks(entry.GetInode().GetContent(), response.GetChunks())
+			}
+			return nil
+		})
+	}
 }
 
 // finishMembersRequest installs the grant in response, which may be nil, and returns its lease or nil.

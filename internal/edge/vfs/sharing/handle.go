@@ -80,7 +80,26 @@ func (c *Calls) SetAttributes(
 	if err != nil {
 		return filesystem.Attributes{}, err
 	}
+	if change.Mode == nil && change.UID == nil && change.GID == nil && change.Size == nil && c.isLogOfSeveralOffices(caller, id) {
+		// Samba sets the times 2 s after a write, which has set them already. That would move the lease again.
+		return c.GetAttributes(id)
+	}
 	return c.AttributeCalls.SetAttributes(caller, id, handle, change)
+}
+
+// isLogOfSeveralOffices takes the mutex. It is false unless caller is a participant of the log's set.
+func (c *Calls) isLogOfSeveralOffices(caller filesystem.Caller, id filesystem.NodeID) bool {
+	if c.participants.IsEmpty() {
+		return false
+	}
+	c.monitor.Lock()
+	defer c.monitor.Unlock()
+	file := c.nodes.Find(id)
+	if file == nil || !file.Inode().GetIsLogOfSeveralOffices() {
+		return false
+	}
+	leaseKey, isLog, _ := c.participants.FindSet(file.Key())
+	return isLog && c.participants.FindLogHandle(leaseKey, caller) != nil
 }
 
 // Flush implements filesystem.FileSystem.
