@@ -15,7 +15,8 @@ and each write opens, saves and closes a write handle of its own. The one new ru
 Redirecting the calls of a superseded node was the other option; it needed a case in every call that takes a node.
 
 **Writes append.** The first idea was to track the bytes that each handle has read, and to append only if a write would cover others. But a client takes its offset from a size that the kernel may have cached,
-so a read can pass that offset in between. Appending always would break a copy of the directory, which sets the size and writes blocks out of order. So a write stays in place only while one handle has written every byte.
+so a read can pass that offset in between. Appending always would break a copy of the directory, which sets the size and writes blocks out of order. So a write stays in place only while one office has written every byte,
+and no other has replaced the log since the open. The first rule was one *handle*, which changed the behavior for a single office too.
 
 **Holds are advice.** Edit sessions and the holders of byte-range locks already keep a lease, and a participant's read-only handle is one of the latter. `opens/participants` only makes a recall wait
 instead of being refused, and stops new holds. The hub already queues the waiting offices in order. The turn first began with the recall, which arrives with the grant. At 250 ms it was over before the leases of the
@@ -34,7 +35,11 @@ That seemed enough, because an office takes the leases of all existing members b
 | The model was opened before the log. | The open of a log makes holds of its client's write handles. |
 
 **A waiver that lost data.** Each save over another user's version leaves a listed copy. Dropping the verdict for participants removed those, and also the copy of a version that a participant overwrote from an old buffer
-(`overwrites/participant_replaces_unseen_version`). The verdict is back. A sound rule needs what SQLite has: a mark on the head that a participant wrote it, and a read of the set during the present hold.
+(`overwrites/participant_replaces_unseen_version`). The rule now has what SQLite's has: a mark on the head that a participant wrote it, and a read of the set during a hold that is still open.
+Before it, 92 of 300 simulated runs left a needless copy, and none did afterwards.
+
+**Shared by default.** With these two rules, a model that one office uses behaves as any file set. The remaining risk was a program that keeps a member open for writing all day, and so delays
+every commit of the set. A handle without a write for 10 minutes no longer does.
 
 ## One whole copy
 
@@ -52,33 +57,47 @@ So a record inherits the ID of the one before it in the log.
 
 A group holds 2,048 changes. That alone would only move the cut, since a long outage fills any group, so one of 128 or more ends with the next hold that leaves no writer.
 
-## Measurements
+## What the simulation found
 
-Twelve users in four offices at 30, 80, 150 and 250 ms, with pauses of at most 1 s, so all offices always wait for the lease. The model has 20 MB (`MODEL_MEGABYTES` changes that).
-The machine's load average was 100 to 400, so the times only show the order of magnitude.
-
-| | Median borrow | Median synchronization |
+| Fault | Result | Remedy |
 |---|---|---|
-| Plain Samba, no delay | under 0.01 s | 0.07 s |
-| leasefs, all offices contending | 5 to 9 s | 6 to 10 s |
-| The same with 300 MB, one run | 5 to 8 s | 40 to 59 s, with the download of the others' changes |
+| A catalog reset | The office no longer saw the set's directory, and returned the set's lease as idle. | It keeps the lease while the directory is unknown. |
+| A restored hub replaces fences. | Participants went on although their earlier changes would be rejected. The copy had wrong bases. | They fail as after a lost lease. Bases are found by their fences too. |
+| Another office empties or replaces the log. | A write at the old offset left a gap of zeros. | It appends. |
+| A group with fences from before and after a restore | One shard applied the primary while the other copied the members. | A group that cannot take effect whole is copied in all shards. |
 
-In the office that has the lease, a borrow waits for no hub call (`TestParticipantsTakeTurnsWithoutRefusalsOrVisibleCopies`). A central Samba behind the same links was not measured.
+## The lease move
+
+A trace of one contended turn showed, one after another: two or three commits of the holder, the grant, the feeds of all shards, a lease for each of 60 members, the contents, and Samba's 1 s delay of a repeated open.
+The table has one run for each row, with a model of 20 MB and 12 or 24 lone borrows, on a machine with a load average of 40 to 200. Times are the median / p99 in ms.
+An ordinary file's lease moved with its commit in 445 / 745, and in 375 / 630 for the last row, which also has the release behind the commit.
+
+| With | Borrow after another office's | All twelve users at once |
+|---|---|---|
+| A lease for each member | 1,846 / 2,866 | 5,830 / 12,650 |
+| One directory lease, chained to the grant by the hub node | 1,461 / 2,718 | |
+| One commit for each burst, and prefetch of changed members | 1,523 / 2,326 | |
+| [Prompt retries](prompt-smb-retries.md) of Samba, also for read-opens | 557 / 924 | 2,781 / 4,323 |
+| `released_fence` | 545 / 854 | 1,948 / 3,035 |
+| Small members' bytes in the grant, and no lease move for the log's times | 384 / 593 | 1,365 / disk stalls of seconds |
+
+Prompt retries alone gave 832 / 1,257 and 2,901 / 3,984.
+
+- **The queue was fair, but an office could fall out of it.** A busy office asks again while its release is in flight. If the request arrived first, the hub repeated the old grant, and the office
+  had to ask a third time, behind the others. The request now names the fence that it has released.
+- **The directory lease** has a price: a cut-off holder locks all of `NAME_backup`, not only the members.
+- **Samba sets a file's times 2 s after a write.** For the log that pulled the lease back to an office with nothing to do, and put a commit before its next burst.
+- **Pushing the upload to the waiter** cannot replace the bytes in the grant: the notice and the grant arrive together, and the download still takes a round trip.
+- **A synchronization's bytes** are prefetched at its commit by each office with a participant. Only an office that waits for the lease gets them during the upload. A notice for all participants was not built;
+  it would matter only to one who synchronizes between the start of an upload and the end of its download.
 
 ## What remains
 
-The built-in profile names no log, because of the first two.
-
-- **Needless copies.** The listed ones are described above. One replay also left a visible copy of a version that its saver had read; a run that logged each verdict did not repeat it.
-   A guess is that the late release of the client's previous handle counts as an open older version.
-- **Members' leases.** Only an added set takes the leases of all members of its directory (`SetProfile.IsAdded`). A built-in shared set must too.
-- **A lease move** takes, one after another: the recall with its commit, the grant, the feeds of all shards, the members' leases, and the contents. Samba then repeats an open that met an outdated node after 1 s.
-   A grant that carries the members' leases and small contents would leave the first two. A synchronization's bytes could stream ahead to the offices that have the log open.
 - **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
 - **Share modes of log handles** bind one office. The others would need to know which offices have participants.
+- **Temporary files** are covered only inside `NAME_backup`. The name `Revit_temp` has no stem, so it does not say which model's set it would belong to.
 - **One cut-off holder was refused** for a whole outage in `shared_model_in_outage`. That was before an open of the model itself took the members' leases, and before transient leases followed
    their set. Ten cuts with both did not repeat it, so the cause is not proven.
-- The simulation has no shared set.
 
 ## The alternative: serve the model from one office
 
