@@ -2196,6 +2196,7 @@ type AcquireRequest struct {
 	SharedLockFileId string `protobuf:"bytes,120,opt,name=shared_lock_file_id,json=sharedLockFileId,proto3" json:"shared_lock_file_id,omitempty"`
 	// With an empty name: only optional_names are asked for, and the directory lease if directory_lease is set. If wait is not 0,
 	// their holders first get idle recalls, or with recalls_directory those of all names there. The response is never pending or BUSY.
+	// Without recalls_directory, a new directory lease excludes the names that exist.
 	IsAhead bool `protobuf:"varint,140,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
 	// The request for the directory lease of a shared set's members, which the hub node sends once key is granted. No log entry has it.
 	Then *AcquireRequest `protobuf:"bytes,170,opt,name=then,proto3" json:"then,omitempty"`

@@ -134,3 +134,6 @@ func Release(table Table, key namespace.Key, holder Holder, fence uint64, keepNa
 
 // MaxAwaitedCommits bounds api.LeaseRelease.After.
 const MaxAwaitedCommits = 8
+
+// MaxExclusions limits the names that a directory lease leaves out when it is granted.
+const MaxExclusions = 10000

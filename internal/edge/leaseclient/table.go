@@ -227,9 +227,18 @@ func (t *Table) SetTransient(key namespace.Key, isTransient bool) {
 // HasTransientLeases reports whether any lease is transient.
 func (t *Table) HasTransientLeases() bool { return len(t.transient) > 0 }
 
-// ListTransientLeases returns the transient leases in key order.
-func (t *Table) ListTransientLeases() []*Lease {
-	return slices.SortedFunc(maps.Values(t.transient), compareLeases)
+// HasDirectoryLeases reports whether the office has any.
+func (t *Table) HasDirectoryLeases() bool { return len(t.directoryLeases) > 0 }
+
+// SelectTransient returns the transient leases for which isSelected is true, in key order.
+func (t *Table) SelectTransient(isSelected func(*Lease) bool) (selected []*Lease) {
+	for _, held := range t.transient {
+		if isSelected(held) {
+			selected = append(selected, held)
+		}
+	}
+	slices.SortFunc(selected, compareLeases)
+	return selected
 }
 
 // AddNameLease stores held in place of any other lease on its name, unless its fence is released.

@@ -85,7 +85,7 @@ func (s *Scheduler) runDispatcher() {
 			}
 		}
 		timeout := s.getSweepDelay()
-		if len(s.leaseTable.ListDirectoryLeases()) > 0 || s.leaseTable.HasTransientLeases() || s.log.Len() > 0 {
+		if s.leaseTable.HasDirectoryLeases() || s.leaseTable.HasTransientLeases() || s.log.Len() > 0 {
 			timeout = min(timeout, monitor.PollInterval)
 		}
 		s.monitor.WorkDue().WaitTimeout(s.dispatcher.Dispatch(s, s.monitor.Now(), timeout))

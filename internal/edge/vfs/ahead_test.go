@@ -144,15 +144,44 @@ func TestOutageDuringABurstLocksABoundedNumberOfFiles(t *testing.T) {
 	})
 }
 
-func TestFilledDirectoryIsLeasedOnlyWithinTheBoundOfItsBurst(t *testing.T) {
+func TestOutageWhileADirectoryIsFilledLocksOnlyItsNewNames(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.createIdleFiles(formatPaths("site/part%03d.prt", 700)...)
-		requests := f.perth.recordRequests(isRequestAhead)
-		f.perth.as(1).createFiles(formatPaths("site/new%d.prt", 5)...)
-		require.Empty(t, *requests)
-		f.perth.as(1).createFiles(formatPaths("site/later%d.prt", 2)...)
-		require.Len(t, *requests, 1)
+		parts := formatPaths("site/part%d.prt", 3)
+		f.createIdleFiles(parts...)
+		f.perth.as(1).editAll(parts[0]) // its lease is then free
+		f.leeds.IsCut = true            // it would take that lease back
+		f.world.Sleep(3 * time.Second)
+		f.perth.as(1).createFiles(formatPaths("site/new%d.prt", 6)...)
+		require.Contains(t, f.listLeasedPaths(f.perth), "site")
+		f.perth.IsCut = true
+		sydney := f.newOffice("sydney")
+		f.world.Sleep(time.Second)
+		sydney.as(1).editAll(parts[0])
+	})
+}
+
+func TestRemovalOfAnEmptiedDirectoryTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.createIdleFiles("site/plan.dwg")
+		f.leeds.as(1).unlink("site/plan.dwg")
+		require.Less(t, f.measure(func() { require.NoError(t, f.leeds.as(1).tryRemoveDirectory("site")) }), roundTrip*3/2)
+		f.requireTree(map[string]string{})
+	})
+}
+
+func TestBurstOutlastsASlowLeaseMove(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		parts := formatPaths("site/part%02d.prt", 12)
+		f.createIdleFiles(append(parts, "site/slow.pdf")...)
+		f.perth.as(1).editAll(parts[:5]...)
+		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
+			return map[bool]time.Duration{true: 2 * time.Second}[request.GetAcquire().GetKey().GetName() == "slow.pdf"]
+		}
+		f.perth.as(1).editAll("site/slow.pdf")
+		require.Less(t, f.measure(func() { f.perth.as(1).editAll(parts[5:]...) }), roundTrip)
 	})
 }
 

@@ -33,6 +33,7 @@ func (s *leaseService) acquireAhead(c *call, request *api.AcquireRequest) (respo
 	s.recallIdleLocked(c, keys, leases, c.computeWaitEnd(request.Wait))
 	uncontended := &api.AcquireRequest{
 		Key: request.Key, Generation: request.Generation, User: request.User, DirectoryLease: request.DirectoryLease, IsAhead: true,
+		RecallsDirectory: request.RecallsDirectory,
 		OptionalNames: slices.DeleteFunc(slices.Clone(request.OptionalNames), func(name string) bool {
 			return s.recalls.isContendedLocked(namespace.Key{DirectoryID: request.Key.DirectoryId, Name: name})
 		}),

@@ -11,8 +11,8 @@ import (
 const (
 	// sharedWindow is how long a write by one office marks a name as shared for the others.
 	sharedWindow = 7 * 24 * time.Hour
-	// maxExclusions limits the leases in a directory at the time its directory lease is granted.
-	maxExclusions = 10000
+	// maxScannedNames limits the existing and deleted names of a directory whose lease is to cover only the absent ones.
+	maxScannedNames = 2 * lease.MaxExclusions
 )
 
 func (t *leaseTable) acquireLeases(request *api.AcquireRequest) (err *api.HubError) {
@@ -53,7 +53,7 @@ func (t *leaseTable) grantRequest(request *api.AcquireRequest) ([]*api.Grant, *a
 		lease.RevokeIfExpired(t, key, t.holder)
 	}
 	if key.Name == "" && !request.IsAhead || request.DirectoryLease {
-		if grant := t.grantDirectory(key.Directory(), request.User); grant != nil {
+		if grant := t.grantDirectory(key.Directory(), request.User, request.IsAhead && !request.RecallsDirectory); grant != nil {
 			grants = append(grants, grant)
 		}
 	}
@@ -77,13 +77,29 @@ func (t *leaseTable) describeGrant(key namespace.Key, fence uint64, announceIfAb
 	}
 }
 
-func (t *leaseTable) grantDirectory(key namespace.Key, user *api.User) *api.Grant {
-	if _, isHeld := t.GetLease(key); !isHeld && t.Leases().hasMoreLeasesThan(key.DirectoryID, maxExclusions) {
+func (t *leaseTable) grantDirectory(key namespace.Key, user *api.User, excludesExisting bool) *api.Grant {
+	_, isHeld := t.GetLease(key)
+	if !isHeld && t.Leases().hasMoreLeasesThan(key.DirectoryID, lease.MaxExclusions) {
 		return nil
+	}
+	var existing []namespace.Key
+	if scanCount := 0; !isHeld && excludesExisting {
+		t.History().scanHeads(key.DirectoryID, func(name namespace.Key, head *api.Entry) bool {
+			if scanCount++; head.GetInode() != nil {
+				existing = append(existing, name)
+			}
+			return scanCount <= maxScannedNames
+		})
+		if scanCount > maxScannedNames || len(existing) > lease.MaxExclusions {
+			return nil
+		}
 	}
 	fence, granted := lease.AcquireIfFree(t, key, t.holder, user)
 	if !granted {
 		return nil
+	}
+	for _, name := range existing {
+		t.AddExclusion(name)
 	}
 	// This entry changes only names that have their own leases, so the edge need not wait for its position.
 	return &api.Grant{

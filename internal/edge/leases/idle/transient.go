@@ -25,8 +25,12 @@ func (r *Releaser) ReturnTransientLeases() {
 		}
 		return !isReturnable[held]
 	}
-	for _, held := range r.leaseTable.ListTransientLeases() {
-		if held.Key.Name == "" || r.edits.GetSession(held.Key) != nil { // see ReturnIdleDirectoryLeases
+	now := r.monitor.Now()
+	// A burst has thousands that are in use. ReturnIdleDirectoryLeases returns those without a name.
+	for _, held := range r.leaseTable.SelectTransient(func(held *leaseclient.Lease) bool {
+		return held.Key.Name != "" && (held.IsMutex || held.RequestedKey != held.Key || now-held.UseTime >= TransientLeaseIdleTime)
+	}) {
+		if r.edits.GetSession(held.Key) != nil {
 			continue
 		}
 		documents := r.listDocumentLeases(held)

@@ -20,7 +20,7 @@ type Batch struct {
 	User        *api.User
 	// IncludesCompanions also asks for the likely companions of Names.
 	IncludesCompanions bool
-	// IncludesDirectory also asks for the directory lease.
+	// IncludesDirectory also asks for the directory lease. Without RecallsIdle, that covers only the absent names.
 	IncludesDirectory bool
 	// RecallsIdle asks other offices for their idle leases on those names, or with IncludesDirectory on all names.
 	RecallsIdle bool

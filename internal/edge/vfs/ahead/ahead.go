@@ -14,8 +14,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/catalog"
@@ -39,6 +39,11 @@ const (
 	maxClientCount  = 1024
 	maxDelayedCount = 1 << 14
 	refreshInterval = 250 * time.Millisecond
+	// repeatDelay follows a request that has not brought a lease, and largeDirectoryDelay the count of a directory that is too large for one.
+	repeatDelay         = time.Second
+	largeDirectoryDelay = time.Minute
+	// For up to maxStepWait, a burst goes on while it waits for the hub.
+	maxStepWait = 5 * time.Second
 	// maxAheadTime returns the leases that a long burst has passed over.
 	maxAheadTime = time.Minute
 	// A directory in which other offices have recalled maxRecalledCount leases of a burst gets none ahead for contentionDelay.
@@ -132,7 +137,7 @@ func (p *Planner) BeginRemoval(op *call.Operation, name *call.Name, directoryID 
 // EndStep follows the last wait of op for a lease.
 func (p *Planner) EndStep(op *call.Operation) {
 	if b, isKnown := p.bursts.Peek(getClient(op)); isKnown && op.User != nil {
-		if b.progressTime == b.stepTime {
+		if b.progressTime >= b.stepTime {
 			b.progressTime = p.monitor.Now()
 		}
 		if b.missTime == b.stepTime {
@@ -208,6 +213,9 @@ func (p *Planner) addStep(op *call.Operation, name *call.Name, next step) {
 // watchBurst blocks until b has ended, and keeps its leases until then.
 func (p *Planner) watchBurst(client prefetcher.RunKey, b *burst) {
 	for ; !p.monitor.IsClosed() && p.monitor.Now()-b.progressTime < idle.TransientLeaseIdleTime; p.monitor.Sleep(refreshInterval) {
+		if miss := b.lastMiss; p.monitor.Now()-b.missTime < maxStepWait && (p.acquirer.IsAcquiring(miss.key) || p.acquirer.IsAcquiring(miss.path[0])) {
+			b.progressTime = p.monitor.Now()
+		}
 		p.refreshLeases(b)
 		p.continueWalk(b)
 	}
@@ -261,21 +269,18 @@ func (p *Planner) canRequest(key namespace.Key) bool {
 		p.log.GetLast(key) == nil && p.edits.GetSession(key) == nil
 }
 
-// requestFilledDirectory asks for the lease of a directory in which b creates names, if the budget allows for its existing ones.
+// requestFilledDirectory asks for the absent names of a directory in which b creates names.
 func (p *Planner) requestFilledDirectory(b *burst, directory namespace.Key) {
 	if !p.canRequest(directory) {
 		return
 	}
 	p.isRequested[directory] = true
 	p.monitor.Spawn(func() {
-		length := 2*b.getLimit() + 1 // with the deleted names
-		entries, err := p.readPage([]walkPosition{{Key: directory}}, length)
-		isWhole := err == nil && len(entries) < length
-		existing := slices.DeleteFunc(entries, func(entry *api.Entry) bool {
-			return entry.GetInode() == nil || p.leaseTable.Get(namespace.DecodeKey(entry.GetKey())) != nil
-		})
-		if delete(p.isRequested, directory); isWhole && b.isActive && len(existing) < b.getBudget() {
-			p.startRequest(b, acquire.Batch{DirectoryID: directory.DirectoryID, User: b.user, IncludesDirectory: true}, 1+len(existing))
+		entries, err := p.readPage([]walkPosition{{Key: directory}}, lease.MaxExclusions+1)
+		if delete(p.isRequested, directory); len(entries) > lease.MaxExclusions {
+			p.delayedUntil.Add(directory, p.monitor.Now()+largeDirectoryDelay)
+		} else if err == nil && b.isActive {
+			p.startRequest(b, acquire.Batch{DirectoryID: directory.DirectoryID, User: b.user, IncludesDirectory: true}, 0)
 		}
 		p.answered.Broadcast()
 	})
@@ -308,7 +313,7 @@ func (p *Planner) startRequest(b *burst, batch acquire.Batch, directoryCost int)
 		}
 		for _, key := range keys {
 			if delete(p.isRequested, key); p.leaseTable.Get(key) == nil {
-				p.delayedUntil.Add(key, p.monitor.Now()+idle.RecentUseTime)
+				p.delayedUntil.Add(key, p.monitor.Now()+repeatDelay)
 			}
 		}
 		b.requestedCount, b.walk.requestCount = b.requestedCount-cost, b.walk.requestCount-1

@@ -125,15 +125,8 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	if isLogged, err := r.logRemoval(op, name, directoryID); isLogged || err != nil {
 		return err
 	}
-	for _, inside := range r.edits.ListLocalNames(directoryID) {
-		if err := r.locker.CommitName(op, namespace.Key{DirectoryID: directoryID, Name: inside}); err != nil {
-			return err
-		}
-	}
-	if err := r.locker.LockCommitted(op, name); err != nil {
-		return err
-	}
-	if directoryID, err = r.checkEmptyDirectory(op, name.Key); err != nil {
+	needsCommits := precedesMove || !r.hasOnlyDeletions(name.Key, directoryID, false) // a logged removal follows those by itself
+	if directoryID, err = r.lockEmptyDirectory(op, name, directoryID, needsCommits); err != nil {
 		return err
 	}
 	if !precedesMove {
@@ -141,6 +134,11 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 			if errors.Is(err, filesystem.ErrUnavailable) && !isLogged && r.canRemoveInOutage(name, directoryID) {
 				return r.removeInOutage(op, name, directoryID)
 			}
+			return err
+		}
+	}
+	if !needsCommits {
+		if directoryID, err = r.lockEmptyDirectory(op, name, directoryID, true); err != nil {
 			return err
 		}
 	}
@@ -153,6 +151,22 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	}
 	r.leases.ReleaseLeases(r.idleLeases.ListIdleLeases(directoryID)...)
 	return nil
+}
+
+// lockEmptyDirectory blocks until op has locked name, and returns the ID of the directory that is there then.
+// If needsCommits is set, it first commits the changes in directoryID.
+func (r *Remover) lockEmptyDirectory(op *call.Operation, name *call.Name, directoryID string, needsCommits bool) (string, error) {
+	if needsCommits {
+		for _, inside := range r.edits.ListLocalNames(directoryID) {
+			if err := r.locker.CommitName(op, namespace.Key{DirectoryID: directoryID, Name: inside}); err != nil {
+				return "", err
+			}
+		}
+	}
+	if err := r.locker.LockCommitted(op, name); err != nil {
+		return "", err
+	}
+	return r.checkEmptyDirectory(op, name.Key)
 }
 
 // An SMB client is told that its deletion succeeds while it still has the file open, and the name is removed at the last close.

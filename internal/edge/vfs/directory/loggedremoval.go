@@ -24,7 +24,12 @@ import (
 func (r *Remover) canLogRemoval(key namespace.Key, directoryID string) bool {
 	// The lease of a document directory keeps other offices out of its subdirectories.
 	isInDocument := r.nodes.GetDirectoryByID(key.DirectoryID).FindDocumentRoot() != nil
-	return (isInDocument || r.leases.HoldsEveryName(directoryID)) && r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil &&
+	return (isInDocument || r.leases.HoldsEveryName(directoryID)) && r.hasOnlyDeletions(key, directoryID, isInDocument)
+}
+
+// hasOnlyDeletions is canLogRemoval without regard to leases.
+func (r *Remover) hasOnlyDeletions(key namespace.Key, directoryID string, isInDocument bool) bool {
+	return r.hub.GetShard(key.DirectoryID).IsCatalogFresh() && r.edits.GetSession(key) == nil && r.log.GetLast(key) == nil &&
 		!slices.ContainsFunc(r.edits.ListLocalNames(directoryID), func(inside string) bool {
 			return r.edits.GetSession(namespace.Key{DirectoryID: directoryID, Name: inside}) != nil
 		}) &&
