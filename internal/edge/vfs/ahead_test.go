@@ -228,6 +228,27 @@ func TestOneDocumentOrSlowStepsAreNoBurst(t *testing.T) {
 	})
 }
 
+func TestOrdinaryEditingIsNoBurst(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		saved, concurrent, mixed := formatPaths("a/part%d.prt", 6), formatPaths("b/part%d.prt", 6), formatPaths("c/part%d.prt", 6)
+		f.createIdleFiles(slices.Concat(saved, concurrent, mixed)...)
+		requests, editor := f.perth.recordRequests(isRequestAhead), f.perth.as(1)
+		for _, path := range saved {
+			editor.revise(path, "text")
+		}
+		for index, path := range mixed {
+			editor.editAll(path, saved[index])
+		}
+		for _, path := range concurrent {
+			f.perth.Process.Go(func() { editor.editAll(path) })
+			f.world.Sleep(roundTrip)
+		}
+		f.world.Sleep(time.Second)
+		require.Empty(t, *requests)
+	})
+}
+
 func TestLeasesOfALostResponseAreReturned(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {

@@ -27,6 +27,7 @@ import (
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/leases/idle"
 	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/prefetcher"
 	"leasefs/internal/edge/tree"
@@ -112,7 +113,9 @@ func (p *Planner) BeginStep(op *call.Operation, name *call.Name) error {
 	case namespace.IsDirectory(inode):
 		return p.awaitRequests(op, key) // BeginRemoval has counted it, and a move says nothing about the names beneath it
 	case name.Intent == call.IntentOpen:
-		next.kind = stepOpen
+		if next.kind = stepOpen; op.ReadsContent {
+			next.contentID = nodes.GetContentID(inode)
+		}
 	}
 	if !isMiss {
 		p.addStep(op, name, next)
@@ -134,16 +137,10 @@ func (p *Planner) BeginRemoval(op *call.Operation, name *call.Name, directoryID 
 	return p.addMiss(op, name, next, next.path...)
 }
 
-// EndStep follows the last wait of op for a lease.
-func (p *Planner) EndStep(op *call.Operation) {
-	if b, isKnown := p.bursts.Peek(getClient(op)); isKnown && op.User != nil {
-		if b.progressTime >= b.stepTime {
-			b.progressTime = p.monitor.Now()
-		}
-		if b.missTime == b.stepTime {
-			b.missTime = p.monitor.Now()
-		}
-		b.stepTime = p.monitor.Now()
+// EndStep follows the last wait of op for the lease of name.
+func (p *Planner) EndStep(op *call.Operation, name *call.Name) {
+	if b, isKnown := p.bursts.Peek(getClient(op)); isKnown && b.lastStep.key == name.Key && p.monitor.Now()-b.stepTime < maxStepWait {
+		b.endStep(p.monitor.Now())
 	}
 }
 
@@ -185,7 +182,13 @@ func (p *Planner) addStep(op *call.Operation, name *call.Name, next step) {
 		next.path = append(next.path, ancestor.Key())
 	}
 	b, isKnown := p.bursts.Get(client)
-	if !isKnown || !b.isActive && !b.isContinuedBy(next, now) && next.key != b.lastMiss.key {
+	if isKnown && p.hasSavedOpenedFile(b) {
+		b.isActive, isKnown = false, false
+	}
+	if !isKnown || !b.isContinuedBy(next, now, p.isWaiting(b)) {
+		if isKnown && b.isActive {
+			return // other work of the same user
+		}
 		if p.bursts.Remove(client); !next.isMiss {
 			return
 		}
@@ -210,10 +213,23 @@ func (p *Planner) addStep(op *call.Operation, name *call.Name, next step) {
 	p.continueWalk(b)
 }
 
+// hasSavedOpenedFile reports whether the client of b edits its documents one by one, instead of loading them together.
+func (p *Planner) hasSavedOpenedFile(b *burst) bool {
+	return slices.ContainsFunc(b.lastOpens, func(opened step) bool {
+		inode := p.tree.GetLiveInode(opened.key)
+		return nodes.GetContentID(inode) != opened.contentID && (inode == nil || inode.GetAuthor().GetOffice() == p.config.Office)
+	})
+}
+
+// isWaiting reports whether the last miss of b waits for the hub.
+func (p *Planner) isWaiting(b *burst) bool {
+	return p.acquirer.IsAcquiring(b.lastMiss.key) || p.acquirer.IsAcquiring(b.lastMiss.path[0])
+}
+
 // watchBurst blocks until b has ended, and keeps its leases until then.
 func (p *Planner) watchBurst(client prefetcher.RunKey, b *burst) {
-	for ; !p.monitor.IsClosed() && p.monitor.Now()-b.progressTime < idle.TransientLeaseIdleTime; p.monitor.Sleep(refreshInterval) {
-		if miss := b.lastMiss; p.monitor.Now()-b.missTime < maxStepWait && (p.acquirer.IsAcquiring(miss.key) || p.acquirer.IsAcquiring(miss.path[0])) {
+	for ; !p.monitor.IsClosed() && b.isActive && p.monitor.Now()-b.progressTime < idle.TransientLeaseIdleTime; p.monitor.Sleep(refreshInterval) {
+		if p.monitor.Now()-b.missTime < maxStepWait && p.isWaiting(b) {
 			b.progressTime = p.monitor.Now()
 		}
 		p.refreshLeases(b)

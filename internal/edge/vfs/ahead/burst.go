@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// A burst begins with the burstLength-th document that a client has to ask the hub for. Each of them follows the
-	// one before within maxMissGap, and each step until then follows the one before within maxStepGap.
+	// A burst begins with the burstLength-th document that a client has to ask the hub for, each within maxMissGap of the one before.
 	burstLength = 4
 	maxMissGap  = 2 * time.Second
-	maxStepGap  = 300 * time.Millisecond
-	// Each of those documents shares one of its nearestAncestors with the one before. Its own directory is the first.
+	// Until then, each step follows the end of the one before within maxStepGap, and shares one of its nearestAncestors.
+	// Its own directory is the first of those.
+	maxStepGap       = 300 * time.Millisecond
 	nearestAncestors = 3
 
 	// A burst has at most aheadFactor unused leases for each name that it has used, and at most maxAheadCount.
@@ -49,17 +49,20 @@ type step struct {
 	// path leads from key, or for a directory from its own names, up to a name in the root.
 	path   []namespace.Key
 	isMiss bool // the call has to ask the hub
+	// contentID is that of a file that is opened for reading and writing.
+	contentID string
 }
 
 // burst is the steps of one client that follow each other closely. It reads no clock.
 type burst struct {
-	user         *api.User
-	isActive     bool
-	missed       []namespace.SetID // until it is active
-	lastMiss     step
-	missTime     time.Duration
-	stepTime     time.Duration // of the start or the end of the last step
-	progressTime time.Duration // of the last step on a new name
+	user               *api.User
+	isActive           bool
+	missed             []namespace.SetID // until it is active
+	lastStep, lastMiss step
+	lastOpens          []step // at most burstLength, of those that read their files
+	missTime           time.Duration
+	stepTime           time.Duration // of the start or the end of the last step
+	progressTime       time.Duration // of the last step on a new name
 
 	isUsed    map[namespace.Key]bool
 	usedCount int
@@ -97,18 +100,26 @@ func newBurst(user *api.User) *burst {
 	}
 }
 
-// isContinuedBy reports whether next, at now, belongs to a burst that is not active.
-func (b *burst) isContinuedBy(next step, now time.Duration) bool {
+// isContinuedBy reports whether next, at now, belongs to b. isWaiting says that the last miss of b has no answer yet.
+// A miss in an active burst may be anywhere, as those of a traversal are, if it follows the last step directly.
+func (b *burst) isContinuedBy(next step, now time.Duration, isWaiting bool) bool {
 	getNearest := func(s step) []namespace.Key { return s.path[:max(min(nearestAncestors, len(s.path)-1), 1)] } // the root only for its own names
 	isNear := slices.ContainsFunc(getNearest(next), func(key namespace.Key) bool {
-		return slices.ContainsFunc(getNearest(b.lastMiss), func(other namespace.Key) bool { return other.DirectoryID == key.DirectoryID })
+		return slices.ContainsFunc(getNearest(b.lastStep), func(other namespace.Key) bool { return other.DirectoryID == key.DirectoryID })
 	})
-	return now-b.stepTime <= maxStepGap && now-b.missTime <= maxMissGap && (isNear || !next.isMiss)
+	isNext := !isWaiting && now-b.stepTime <= maxStepGap
+	if b.isActive {
+		return isNear || isNext || b.held[next.key] != nil
+	}
+	return next.key == b.lastStep.key || isNear && isNext && now-b.missTime <= maxMissGap
 }
 
 // addStep records next, and frees the budget of its lease.
 func (b *burst) addStep(next step, now time.Duration) {
-	if b.stepTime = now; !b.isUsed[next.key] {
+	if b.lastStep, b.stepTime = next, now; !b.isUsed[next.key] {
+		if next.contentID != "" {
+			b.lastOpens = append(slices.Delete(b.lastOpens, 0, max(len(b.lastOpens)+1-burstLength, 0)), next)
+		}
 		if len(b.isUsed) == maxUsedNames {
 			clear(b.isUsed)
 		}
@@ -126,6 +137,17 @@ func (b *burst) addStep(next step, now time.Duration) {
 	if next.kind != stepCreation {
 		b.scope.addStep(next)
 	}
+}
+
+// endStep follows a wait of the last step.
+func (b *burst) endStep(now time.Duration) {
+	if b.progressTime >= b.stepTime {
+		b.progressTime = now
+	}
+	if b.missTime == b.stepTime {
+		b.missTime = now
+	}
+	b.stepTime = now
 }
 
 func (b *burst) dropLease(key namespace.Key) {

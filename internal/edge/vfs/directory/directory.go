@@ -107,7 +107,7 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 	if err := r.branches.CheckOutsideBranch(op, name); err != nil {
 		return err
 	}
-	defer r.bursts.EndStep(op)
+	defer r.bursts.EndStep(op, name)
 	if err := r.bursts.BeginRemoval(op, name, directoryID); err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (r *Remover) lockEmptyDirectory(op *call.Operation, name *call.Name, direct
 // PrepareDirectoryDeletion blocks. It is the dry run for the directory at name, and returns ErrReady if the removal can succeed.
 func (r *Remover) PrepareDirectoryDeletion(op *call.Operation, name *call.Name) error {
 	name.Intent = call.IntentMake
-	defer r.bursts.EndStep(op)
+	defer r.bursts.EndStep(op, name)
 	for attempt := 0; ; attempt++ {
 		directoryID, err := r.checkEmptyDirectory(op, name.Key)
 		switch {

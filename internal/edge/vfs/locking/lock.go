@@ -177,7 +177,7 @@ func (l *Locker) UnlockNames(op *call.Operation) {
 
 // LockName blocks until it has locked name, under a lease or under one of the rules that need none.
 func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
-	defer l.bursts.EndStep(op)
+	defer l.bursts.EndStep(op, name)
 	if err := l.bursts.BeginStep(op, name); err != nil {
 		return err
 	}
