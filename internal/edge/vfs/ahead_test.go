@@ -240,6 +240,10 @@ func TestOrdinaryEditingIsNoBurst(t *testing.T) {
 		for index, path := range mixed {
 			editor.editAll(path, saved[index])
 		}
+		for _, path := range saved {
+			editor.createFiles(path + "-journal")
+		}
+		f.world.Sleep(time.Second)
 		for _, path := range concurrent {
 			f.perth.Process.Go(func() { editor.editAll(path) })
 			f.world.Sleep(roundTrip)

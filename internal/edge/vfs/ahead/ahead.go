@@ -149,7 +149,8 @@ func (p *Planner) isDocument(op *call.Operation, key namespace.Key) bool {
 	patterns := p.config.Patterns
 	return op.User != nil && !filesystem.IsLockDirectoryID(key.DirectoryID) && p.hub.GetShard(key.DirectoryID).IsConnected() &&
 		!p.tree.IsInsideUnsentDirectory(key) && p.edits.GetSession(key) == nil && p.edits.FindDocumentSession(key) == nil &&
-		!patterns.IsMutex(key.Name) && !patterns.IsOwnerFile(key.Name) && !patterns.IsTemporary(key.Name)
+		!patterns.IsMutex(key.Name) && !patterns.IsOwnerFile(key.Name) && !patterns.IsTemporary(key.Name) &&
+		!p.edits.IsTemporaryName(op.UID, key) && !namespace.IsJournalName(key.Name)
 }
 
 // addMiss may block. It adds a step whose lease the office lacks. That is no miss if one of keys has been asked for already.
