@@ -138,7 +138,7 @@ func (t *PrimaryTerm) Scan(start, end string, visit func(replica.Record) bool) {
 }
 
 func (t *PrimaryTerm) getDraft(key string) *api.Draft {
-	if strings.HasPrefix(key, replica.PrefixCache) || strings.HasPrefix(key, replica.PrefixObservedVersions) {
+	if strings.HasPrefix(key, replica.PrefixCache) || strings.HasPrefix(key, replica.PrefixObservedVersions) || strings.HasPrefix(key, replica.PrefixLease) {
 		return nil // most reads, which then need no mutex
 	}
 	t.monitor.Lock()

@@ -126,8 +126,9 @@ func (p *Prefetcher) NoteOpen(op *call.Operation, opened *nodes.Node) {
 	}
 }
 
-// NoteReadEnd follows a read.
-func (p *Prefetcher) NoteReadEnd(reader *opens.Handle) {
+// NoteReadEnd follows a read of byteCount bytes.
+func (p *Prefetcher) NoteReadEnd(reader *opens.Handle, byteCount int) {
+	p.projects.allowance.NoteRead(reader.Node().Key(), uint64(byteCount))
 	p.noteActivity(NewRunKey(reader.UID(), reader.Client(), reader.IsRemote()), reader.Node().Key())
 }
 

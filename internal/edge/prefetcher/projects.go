@@ -184,7 +184,7 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 		if !p.waitForSweepTurn(file.IsLikely(), nextPlanTime) {
 			return nextPlanTime
 		}
-		if p.areUsersWorking() && table.budget.PendingBytes+file.Size > table.allowance.GetAvailableBytes() {
+		if p.areUsersWorking() && (table.allowance.IsPartlyRead(file.Key) || table.budget.PendingBytes+file.Size > table.allowance.GetAvailableBytes()) {
 			table.isIncomplete = true
 			continue
 		}

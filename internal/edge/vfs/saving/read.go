@@ -19,7 +19,7 @@ func (s *Saver) Read(id filesystem.HandleID, buffer []byte, offset int64) (count
 			s.tree.RefreshNode(reader.Node())
 		}
 		contentID := reader.Node().Inode().GetContentId()
-		defer s.prefetcher.NoteReadEnd(reader)
+		defer func() { s.prefetcher.NoteReadEnd(reader, count) }()
 		count, err = s.readFile(reader.Node(), buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			s.judge.NoteFailedRead(reader)

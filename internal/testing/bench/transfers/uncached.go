@@ -46,6 +46,9 @@ func (u Uncached) Run(ctx context.Context, e *bench.Environment) error {
 		c.SetLinkRate(ctx, bench.OfficeBitsPerSecond, o)); err != nil {
 		return err
 	}
+	if err := measurePreviews(ctx, e, c, o, previewed); err != nil {
+		return err
+	}
 	for index, d := range drawings {
 		name, open := "read-only open", d.Read
 		if index%2 == 1 {
@@ -53,9 +56,6 @@ func (u Uncached) Run(ctx context.Context, e *bench.Environment) error {
 		}
 		result, err := open(o)
 		e.RecordOperation(d.Path, fmt.Sprintf("%s%s of %s", report.PrefixWait, name, bench.FormatBytes(d.Versions[0].GetSize())), result.WaitTime, err)
-	}
-	if err := measurePreviews(ctx, e, c, o, previewed); err != nil {
-		return err
 	}
 	for _, writeCount := range []int{1, u.WriteCount} {
 		name, startTime := fmt.Sprintf("%d writes of 4 kB", writeCount), time.Now()
