@@ -80,3 +80,24 @@ A throttled scan of fewer directories counts as use.
 In a full cache each fetched byte evicts another. A quarter of the cache holds chunks that were used at most once, so prefetch may displace an eighth a day.
 That allowance is stored, so restarts do not renew it. A version is not fetched again until 12 hours and an open have passed, so a plan cannot evict and refetch itself in an empty office.
 Tests check the allowance in simulated time; the hit rate of a full cache with sweeps was not measured.
+
+## A limit on unread bytes
+
+With `--unopened-files 3`, 73% of the downloaded bytes were never read. The plan cannot tell which of four equal files will be opened, so the only choice is how much to guess.
+While users work, the fetched bytes that nobody has opened now stay within 4 MiB and a sixth of the bytes read. An open refunds its file, so a plan that predicts well fetches more. After a minute without an open there is no limit.
+
+`failover --victim filer,hub --smb --offices 8 --opens 1800 --duration 90s --mean-size 2MB --unopened-files 3 --users 100`, seeds 1 to 3, both builds at once on an idle machine with 32 cores:
+
+| | Without the limit (`e4e955f5`) | With it |
+|---|---|---|
+| Unread share of the download | 73, 72, 74% | 22, 24, 21% |
+| Unread GB | 2.9, 3.1, 3.2 | 0.31, 0.37, 0.29 |
+| p99 open wait, ms | 423, 431, 415 | 419, 474, 395 |
+| p99 absolute time, ms | 1,557, 1,334, 1,040 | **1,998, 1,640, 1,213** |
+| The same for read-only opens | 1,402, 976, 1,154 | 1,383, **1,247, 1,520** |
+
+**The limit costs 17 to 28% of the p99 absolute time**, which now equals the ideal without prefetch. I had hoped to keep it, but that tail is large files which nothing predicts.
+The limit stays because the download falls to a third, and with 40 offices [the hub and its bucket](ten-minute-peak.md#the-second-run-was-twice-as-slow) were the bottleneck. That gain has not been measured.
+
+A read of 64 KiB from a file of 16 MB downloaded 17 MB, mostly because the plan took that file for the likeliest in its directory. A file that was only partly read now waits for idle time,
+and the first window of a read is what one round trip carries. It downloads 3.2 MB at 250 ms (`uncached --smb`). Counting opens instead of reads had left 12 MB.
