@@ -55,5 +55,5 @@ A filer needs [0.8 to 1.7 s](connection-liveness.md) to leave a frozen node, sin
 
 ## False failovers
 
-Three offices and three hub nodes ran on two cores, with a save every 0.1 s in each office. Seven times, 32 busy loops ran on those cores for 8 s, beside four `dd conv=fsync` on the same disk, after 12 s without them.
+Three offices and three hub nodes ran on two cores, with a save every 0.1 s in each office. For 8 s of every 20, 32 busy loops ran on those cores, beside four `dd conv=fsync` on the same disk.
 The machine's own load average was 100 to 240. In 170 s and 2,372 saves there was no takeover, lost standby, lost hub node or failed save. The former timeouts had no takeover, lost standby or failed save either. This is one run of each.

@@ -100,4 +100,4 @@ While users work, the fetched bytes that nobody has opened now stay within 4 MiB
 The limit stays because the download falls to a third, and with 40 offices [the hub and its bucket](ten-minute-peak.md#the-second-run-was-twice-as-slow) were the bottleneck. That gain has not been measured.
 
 A read of 64 KiB from a file of 16 MB downloaded 17 MB, mostly because the plan took that file for the likeliest in its directory. A file that was only partly read now waits for idle time,
-and the first window of a read is what one round trip carries. It downloads 3.2 MB at 250 ms (`uncached --smb`). Counting opens instead of reads had left 12 MB.
+and the first window of a read is what one round trip carries. It downloads 3.2 MB at 250 ms (`uncached --smb`). That is in an office that has read nothing else. One with an allowance can also fetch the file's neighbors.
