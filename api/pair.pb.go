@@ -545,6 +545,7 @@ type PairRequest struct {
 	//	*PairRequest_Append
 	//	*PairRequest_Collect
 	//	*PairRequest_Hold
+	//	*PairRequest_ListHolds
 	Body          isPairRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -674,6 +675,15 @@ func (x *PairRequest) GetHold() *PairHoldRequest {
 	return nil
 }
 
+func (x *PairRequest) GetListHolds() *PairRank {
+	if x != nil {
+		if x, ok := x.Body.(*PairRequest_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 type isPairRequest_Body interface {
 	isPairRequest_Body()
 }
@@ -698,6 +708,10 @@ type PairRequest_Hold struct {
 	Hold *PairHoldRequest `protobuf:"bytes,14,opt,name=hold,proto3,oneof"`
 }
 
+type PairRequest_ListHolds struct {
+	ListHolds *PairRank `protobuf:"bytes,15,opt,name=list_holds,json=listHolds,proto3,oneof"` // of a machine that is about to serve: the receiver copies the bytes of its holds of that rank
+}
+
 func (*PairRequest_Join) isPairRequest_Body() {}
 
 func (*PairRequest_Copy) isPairRequest_Body() {}
@@ -707,6 +721,8 @@ func (*PairRequest_Append) isPairRequest_Body() {}
 func (*PairRequest_Collect) isPairRequest_Body() {}
 
 func (*PairRequest_Hold) isPairRequest_Body() {}
+
+func (*PairRequest_ListHolds) isPairRequest_Body() {}
 
 type PairResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -719,6 +735,7 @@ type PairResponse struct {
 	IsStorageError bool                   `protobuf:"varint,7,opt,name=is_storage_error,json=isStorageError,proto3" json:"is_storage_error,omitempty"` // with error: the responder cannot store a save
 	IsFull         bool                   `protobuf:"varint,8,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`                           // with is_storage_error: the cause is a full disk
 	LacksBlocks    bool                   `protobuf:"varint,9,opt,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`            // for PairHoldRequest: the standby has ignored the hold
+	Holds          []*PairHold            `protobuf:"bytes,10,rep,name=holds,proto3" json:"holds,omitempty"`                                           // for list_holds
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -814,6 +831,13 @@ func (x *PairResponse) GetLacksBlocks() bool {
 		return x.LacksBlocks
 	}
 	return false
+}
+
+func (x *PairResponse) GetHolds() []*PairHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 // PairMember describes a machine to its partner.
@@ -1217,7 +1241,7 @@ type PairHold struct {
 	Writer        uint64                 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // rises with each hold of writer
 	GuardPosition uint64                 `protobuf:"varint,4,opt,name=guard_position,json=guardPosition,proto3" json:"guard_position,omitempty"`
-	// Set on the disk only:
+	// Unset in a PairHoldRequest:
 	Rank          *PairRank `protobuf:"bytes,5,opt,name=rank,proto3" json:"rank,omitempty"`                           // the machine's
 	StreamId      uint64    `protobuf:"fixed64,6,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"` // the last stream that carried the hold
 	unknownFields protoimpl.UnknownFields
@@ -1995,7 +2019,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x0eis_disk_copied\x18\n" +
 	" \x01(\bR\fisDiskCopied\x122\n" +
 	"\x15partner_salvage_count\x18\v \x01(\rR\x13partnerSalvageCount\x12$\n" +
-	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xc1\x03\n" +
+	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xf5\x03\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x17\n" +
@@ -2008,8 +2032,10 @@ const file_pair_proto_rawDesc = "" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +
 	"\x06append\x18\f \x01(\v2\x13.leasefs.PairAppendH\x00R\x06append\x120\n" +
 	"\acollect\x18\r \x01(\v2\x14.leasefs.PairCollectH\x00R\acollect\x12.\n" +
-	"\x04hold\x18\x0e \x01(\v2\x18.leasefs.PairHoldRequestH\x00R\x04holdB\x06\n" +
-	"\x04body\"\xb0\x02\n" +
+	"\x04hold\x18\x0e \x01(\v2\x18.leasefs.PairHoldRequestH\x00R\x04hold\x122\n" +
+	"\n" +
+	"list_holds\x18\x0f \x01(\v2\x11.leasefs.PairRankH\x00R\tlistHoldsB\x06\n" +
+	"\x04body\"\xd9\x02\n" +
 	"\fPairResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06member\x12\x17\n" +
@@ -2019,7 +2045,9 @@ const file_pair_proto_rawDesc = "" +
 	"\bnext_key\x18\x06 \x01(\fR\anextKey\x12(\n" +
 	"\x10is_storage_error\x18\a \x01(\bR\x0eisStorageError\x12\x17\n" +
 	"\ais_full\x18\b \x01(\bR\x06isFull\x12!\n" +
-	"\flacks_blocks\x18\t \x01(\bR\vlacksBlocks\"\xd3\x02\n" +
+	"\flacks_blocks\x18\t \x01(\bR\vlacksBlocks\x12'\n" +
+	"\x05holds\x18\n" +
+	" \x03(\v2\x11.leasefs.PairHoldR\x05holds\"\xd3\x02\n" +
 	"\n" +
 	"PairMember\x12%\n" +
 	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
@@ -2171,41 +2199,43 @@ var file_pair_proto_depIdxs = []int32{
 	12, // 10: leasefs.PairRequest.append:type_name -> leasefs.PairAppend
 	10, // 11: leasefs.PairRequest.collect:type_name -> leasefs.PairCollect
 	14, // 12: leasefs.PairRequest.hold:type_name -> leasefs.PairHoldRequest
-	8,  // 13: leasefs.PairResponse.member:type_name -> leasefs.PairMember
-	3,  // 14: leasefs.PairResponse.records:type_name -> leasefs.PairRecord
-	0,  // 15: leasefs.PairMember.rank:type_name -> leasefs.PairRank
-	1,  // 16: leasefs.PairMember.head:type_name -> leasefs.PairStamp
-	8,  // 17: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
-	2,  // 18: leasefs.PairJoin.history:type_name -> leasefs.PairHistory
-	2,  // 19: leasefs.PairCollect.history:type_name -> leasefs.PairHistory
-	3,  // 20: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
-	2,  // 21: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
-	3,  // 22: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
-	2,  // 23: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
-	0,  // 24: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
-	0,  // 25: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
-	23, // 26: leasefs.PairAppend.payloads:type_name -> leasefs.SegmentWrite
-	3,  // 27: leasefs.PairHold.record:type_name -> leasefs.PairRecord
-	0,  // 28: leasefs.PairHold.rank:type_name -> leasefs.PairRank
-	13, // 29: leasefs.PairHoldRequest.hold:type_name -> leasefs.PairHold
-	23, // 30: leasefs.PairHoldRequest.blocks:type_name -> leasefs.SegmentWrite
-	0,  // 31: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
-	2,  // 32: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
-	17, // 33: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
-	18, // 34: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
-	19, // 35: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
-	0,  // 36: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
-	0,  // 37: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
-	3,  // 38: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
-	2,  // 39: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
-	15, // 40: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
-	3,  // 41: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
-	16, // 42: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	0,  // 13: leasefs.PairRequest.list_holds:type_name -> leasefs.PairRank
+	8,  // 14: leasefs.PairResponse.member:type_name -> leasefs.PairMember
+	3,  // 15: leasefs.PairResponse.records:type_name -> leasefs.PairRecord
+	13, // 16: leasefs.PairResponse.holds:type_name -> leasefs.PairHold
+	0,  // 17: leasefs.PairMember.rank:type_name -> leasefs.PairRank
+	1,  // 18: leasefs.PairMember.head:type_name -> leasefs.PairStamp
+	8,  // 19: leasefs.PairJoin.sender:type_name -> leasefs.PairMember
+	2,  // 20: leasefs.PairJoin.history:type_name -> leasefs.PairHistory
+	2,  // 21: leasefs.PairCollect.history:type_name -> leasefs.PairHistory
+	3,  // 22: leasefs.PairCopy.records:type_name -> leasefs.PairRecord
+	2,  // 23: leasefs.PairCopy.history:type_name -> leasefs.PairHistory
+	3,  // 24: leasefs.PairAppend.records:type_name -> leasefs.PairRecord
+	2,  // 25: leasefs.PairAppend.history:type_name -> leasefs.PairHistory
+	0,  // 26: leasefs.PairAppend.rank:type_name -> leasefs.PairRank
+	0,  // 27: leasefs.PairAppend.synced_rank:type_name -> leasefs.PairRank
+	23, // 28: leasefs.PairAppend.payloads:type_name -> leasefs.SegmentWrite
+	3,  // 29: leasefs.PairHold.record:type_name -> leasefs.PairRecord
+	0,  // 30: leasefs.PairHold.rank:type_name -> leasefs.PairRank
+	13, // 31: leasefs.PairHoldRequest.hold:type_name -> leasefs.PairHold
+	23, // 32: leasefs.PairHoldRequest.blocks:type_name -> leasefs.SegmentWrite
+	0,  // 33: leasefs.RegistryEntry.floor:type_name -> leasefs.PairRank
+	2,  // 34: leasefs.RegistryEntry.history:type_name -> leasefs.PairHistory
+	17, // 35: leasefs.RegistryRequest.claim:type_name -> leasefs.RegistryClaim
+	18, // 36: leasefs.RegistryRequest.update:type_name -> leasefs.RegistryUpdate
+	19, // 37: leasefs.RegistryRequest.list:type_name -> leasefs.RegistryList
+	0,  // 38: leasefs.RegistryClaim.rank:type_name -> leasefs.PairRank
+	0,  // 39: leasefs.RegistryUpdate.floor:type_name -> leasefs.PairRank
+	3,  // 40: leasefs.RegistryUpdate.records:type_name -> leasefs.PairRecord
+	2,  // 41: leasefs.RegistryUpdate.history:type_name -> leasefs.PairHistory
+	15, // 42: leasefs.RegistryResponse.entry:type_name -> leasefs.RegistryEntry
+	3,  // 43: leasefs.RegistryResponse.records:type_name -> leasefs.PairRecord
+	16, // 44: leasefs.RegistryCommand.request:type_name -> leasefs.RegistryRequest
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_pair_proto_init() }
@@ -2221,6 +2251,7 @@ func file_pair_proto_init() {
 		(*PairRequest_Append)(nil),
 		(*PairRequest_Collect)(nil),
 		(*PairRequest_Hold)(nil),
+		(*PairRequest_ListHolds)(nil),
 	}
 	file_pair_proto_msgTypes[16].OneofWrappers = []any{
 		(*RegistryRequest_Claim)(nil),

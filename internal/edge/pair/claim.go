@@ -71,8 +71,8 @@ func (m *Machine) mayClaimLocked() bool {
 
 // claimEpochLocked blocks for one attempt to get an epoch.
 func (m *Machine) claimEpochLocked() {
-	if m.primaryTerm == nil && m.holds.IsStoring() {
-		if m.waitForStoredHoldsLocked(); !m.mayClaimLocked() {
+	if m.primaryTerm == nil {
+		if m.gatherHoldsLocked(); !m.mayClaimLocked() {
 			return
 		}
 	}

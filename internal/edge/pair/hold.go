@@ -63,3 +63,33 @@ func (t *PrimaryTerm) waitForPositionLocked(position uint64) (err error) {
 	}
 	return err
 }
+
+// gatherHoldsLocked may block. It precedes a primary term, and stores this machine's holds and those that only the partner has.
+func (m *Machine) gatherHoldsLocked() {
+	if m.waitForStoredHoldsLocked(); m.partner.Member() == nil || !m.holds.LacksAny() {
+		return
+	}
+	nonce, rank := m.nonce, m.store.State().GetRank()
+	response, err := m.partner.Call(&api.PairRequest{Body: &api.PairRequest_ListHolds{ListHolds: rank}}, holdStoreTimeout)
+	if err != nil {
+		m.monitor.Logger.Warn("cannot fetch unflushed writes from the partner", "error", err)
+	} else if m.nonce == nonce && m.holds.IsPresentRank(rank) && !m.monitor.IsClosed() {
+		m.holds.Import(response.GetHolds())
+		m.waitForStoredHoldsLocked()
+	}
+}
+
+// exportHoldsLocked blocks to copy the bytes of the holds to a partner with rank, and returns those holds.
+func (m *Machine) exportHoldsLocked(rank *api.PairRank) (messages []*api.PairHold, err error) {
+	if !m.holds.IsPresentRank(rank) {
+		return nil, nil
+	}
+	messages, drafts := m.holds.Export()
+	defer m.drafts.Release(drafts...)
+	m.monitor.RunUnlocked(func() {
+		for index := 0; index < len(drafts) && err == nil; index++ {
+			err = m.config.Content.Replicate(drafts[index].Draft())
+		}
+	})
+	return messages, err
+}

@@ -161,18 +161,21 @@ func TestOutdatedStandbyKeepsTheGuardAndTheSurvivorSalvagesItsHold(t *testing.T)
 	})
 }
 
-func TestStandbySalvagesTheHoldsOfARestartedPrimary(t *testing.T) {
-	runPair(t, func(o *testOffice, a, _ *testMachine) {
-		file := a.writeHeldFile(2)
-		a.kill()
-		a.start()
-		o.sleep(10 * time.Second)
-		if primary := o.waitForAnyPair(); file.hasGuard(primary.primaryTerm) {
-			require.True(t, file.isAmong(o.salvaged))
-		} else {
-			primary.requireAdopted(file)
-		}
-	})
+func TestRestartedPrimaryFetchesItsHoldsFromTheStandby(t *testing.T) {
+	for _, downTime := range []time.Duration{0, 20 * time.Second} { // the standby serves alone during the longer one
+		runPair(t, func(o *testOffice, a, _ *testMachine) {
+			heal := o.cutWAN()
+			file := a.writeHeldFile(2)
+			a.kill()
+			o.sleep(downTime)
+			a.start()
+			o.waitForPair(a)
+			heal()
+			o.sleep(10 * time.Second)
+			a.requireAdopted(file)
+			require.Empty(t, o.salvaged)
+		})
+	}
 }
 
 func TestPausedPrimaryDoesNotSalvageAdoptedHolds(t *testing.T) {

@@ -121,11 +121,15 @@ func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
 	if hold := request.GetHold(); hold != nil && err == nil {
 		hasBlocks, err = m.following.HandleHold(hold)
 	}
+	var exported []*api.PairHold
+	if rank := request.GetListHolds(); rank != nil && err == nil {
+		exported, err = m.exportHoldsLocked(rank)
+	}
 	if err != nil {
 		isFull := errors.Is(err, content.ErrNoSpace)
 		return &api.PairResponse{Error: err.Error(), IsStorageError: isFull || errors.Is(err, stream.ErrPayloadsRefused), IsFull: isFull}
 	}
-	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now()), LacksBlocks: !hasBlocks}
+	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now()), LacksBlocks: !hasBlocks, Holds: exported}
 	if collect := request.GetCollect(); collect != nil {
 		response.Records, response.NextKey = m.following.ListUnmatchedUserRecords(collect)
 	}
@@ -143,7 +147,7 @@ func (m *Machine) handleLocked(request *api.PairRequest) error {
 		return errors.New("the disk has not completed an fsync in time")
 	case m.isHandingOverLocked():
 		return errStarved
-	case request.GetBody() == nil, request.GetJoin() != nil && isCurrentStream:
+	case request.GetBody() == nil, request.GetListHolds() != nil, request.GetJoin() != nil && isCurrentStream:
 		return nil
 	case request.GetJoin() != nil:
 		return m.startFollowingLocked(request.GetStreamId(), request.GetJoin())

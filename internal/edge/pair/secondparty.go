@@ -87,7 +87,7 @@ func (t *PrimaryTerm) raiseRankLocked() {
 	t.writeThrough.End()
 	t.writeThrough, t.positions.rank = nil, t.store.Position()+1
 	t.applyLocked(nil)
-	if !t.sender.IsMember() {
+	if t.holds.DropAdopted(); !t.sender.IsMember() {
 		t.startWriteThroughLocked()
 		t.holds.StoreAll()
 	}

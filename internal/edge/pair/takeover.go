@@ -47,6 +47,7 @@ func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced boo
 	}
 	writes = append(writes, m.salvage.StageUnmatched(history, stored, entry.GetHistory())...)
 	m.store.ReplaceForTakeover(entry.GetEpoch(), history, stored, writes)
+	m.holds.DropAdopted()
 	return true
 }
 

@@ -39,8 +39,10 @@ type Table struct {
 	config       Config
 	holds        map[string]*Hold // by the key of the record
 	storingCount int
-	// completeStreamID is the stream whose holds this process has all received and not lost, or 0.
-	completeStreamID uint64
+	// adoptionWriter is 0 unless this process has all holds of a stream. The other end finds it in the history, and needs no salvage.
+	adoptionWriter uint64
+	// adopted stay stored until the rank rises, because the partner may serve instead, and then fetches them.
+	adopted []*Hold
 }
 
 // version is one state of a Hold, with a reference to its draft.

@@ -3,49 +3,102 @@ package holds
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/edge/pair/drafttable"
 	"leasefs/internal/edge/replica"
+	"leasefs/internal/storage/kv"
 )
 
 // Adopt precedes a primary term. It applies the holds that lack no answered write, in a batch that deletes their guards,
 // and salvages the others. It returns that batch.
 func (t *Table) Adopt() []*api.PairRecord {
 	var records []replica.Record
-	var adopted []*Hold
 	for _, hold := range t.List() {
 		if !t.isComplete(hold) {
-			t.completeStreamID = 0
+			t.adoptionWriter = 0
 			t.abandon(hold)
 			continue
 		}
-		if adopted = append(adopted, hold); t.hasGuard(hold.key) {
+		delete(t.holds, hold.key)
+		if t.adopted = append(t.adopted, hold); t.hasGuard(hold.key) {
 			record := hold.stored.message.GetRecord()
 			records = append(records, replica.Record{Key: hold.key, Value: record.GetValue(), Draft: record.GetDraft()}, replica.NewDeletion(replica.FormatGuardKey(hold.key)))
 		}
 	}
 	var batch []*api.PairRecord
-	if len(records) > 0 { // its writer tells the former primary that its holds need no salvage
-		batch = t.config.Store.AppendBatch(cmp.Or(t.completeStreamID, t.config.Monitor.GenerateID()), records, false)
+	if len(records) > 0 {
+		batch = t.config.Store.AppendBatch(cmp.Or(t.adoptionWriter, t.config.Monitor.GenerateID()), records, false)
 	}
-	for _, hold := range adopted {
-		t.drop(hold)
-	}
-	t.completeStreamID = 0
+	t.adoptionWriter = 0
 	return batch
 }
 
-func (t *Table) isComplete(hold *Hold) bool {
-	stored, present := hold.stored.message.GetRank(), t.config.Store.State().GetRank()
-	return stored != nil && !hold.isStoring &&
-		stored.GetEpoch() == present.GetEpoch() && stored.GetRound() == present.GetRound() && stored.GetResumption() == present.GetResumption()
+// DropAdopted follows a change of the rank or of the records, after which no partner takes the holds that Adopt has applied.
+func (t *Table) DropAdopted() {
+	for _, hold := range t.adopted {
+		t.drop(hold)
+	}
+	t.adopted = nil
 }
+
+func (t *Table) isComplete(hold *Hold) bool {
+	return !hold.isStoring && t.IsPresentRank(hold.stored.message.GetRank())
+}
+
+// IsPresentRank reports whether rank differs from the machine's only in its positions.
+func (t *Table) IsPresentRank(rank *api.PairRank) bool {
+	present := t.config.Store.State().GetRank()
+	return rank != nil && rank.GetEpoch() == present.GetEpoch() && rank.GetRound() == present.GetRound() && rank.GetResumption() == present.GetResumption()
+}
+
+// LacksAny reports whether a guard has no hold that Adopt would apply.
+func (t *Table) LacksAny() (lacksHold bool) {
+	t.config.Store.Records().ScanValues(replica.PrefixHoldGuard, kv.ComputePrefixEnd(replica.PrefixHoldGuard), func(guardKey string, _ []byte) bool {
+		hold := t.holds[strings.TrimPrefix(guardKey, replica.PrefixHoldGuard)]
+		lacksHold = hold == nil || !t.isComplete(hold)
+		return !lacksHold
+	})
+	return lacksHold
+}
+
+// Export returns the holds that lack no write that was answered under the machine's rank, and a reference to each of their drafts.
+func (t *Table) Export() (messages []*api.PairHold, drafts []*drafttable.Entry) {
+	for _, hold := range slices.Concat(t.List(), t.adopted) {
+		if message := hold.latest.message; message.GetRank() == nil || t.IsPresentRank(message.GetRank()) {
+			messages = append(messages, &api.PairHold{Record: message.GetRecord(), Writer: message.GetWriter(), Serial: message.GetSerial(), StreamId: hold.streamID})
+			hold.latest.draft.Retain()
+			drafts = append(drafts, hold.latest.draft)
+		}
+	}
+	return messages, drafts
+}
+
+// Import starts to store the result of Export on a partner with the present rank, whose bytes this machine has received.
+func (t *Table) Import(messages []*api.PairHold) {
+	for _, message := range messages {
+		if t.hasGuard(string(message.GetRecord().GetKey())) {
+			hold := t.Put(message)
+			if hold.streamID = message.GetStreamId(); hold.streamID != 0 {
+				t.adoptionWriter = deriveImportWriter(hold.streamID)
+			}
+			t.startStore(hold)
+		}
+	}
+}
+
+// deriveImportWriter differs from streamID, with which the partner may have written another batch while it served alone.
+func deriveImportWriter(streamID uint64) uint64 { return streamID ^ 2 }
 
 // BeginFollowing precedes the first batch of a stream from the primary term writer, which has history.
 func (t *Table) BeginFollowing(writer uint64, history *api.PairHistory) {
-	t.completeStreamID = 0
+	t.adoptionWriter = 0
+	t.DropAdopted()
 	for _, hold := range t.List() {
-		wasAdopted := slices.ContainsFunc(history.GetStamps(), func(stamp *api.PairStamp) bool { return stamp.GetWriter() == hold.streamID })
+		wasAdopted := slices.ContainsFunc(history.GetStamps(), func(stamp *api.PairStamp) bool {
+			return stamp.GetWriter() == hold.streamID || stamp.GetWriter() == deriveImportWriter(hold.streamID)
+		})
 		switch {
 		case hold.latest.message.GetWriter() == writer: // it stays until that term has sent it again
 		case wasAdopted, t.isComplete(hold) && !t.hasGuard(hold.key):
@@ -58,7 +111,7 @@ func (t *Table) BeginFollowing(writer uint64, history *api.PairHistory) {
 
 // BecomeMember follows the batch from which the primary of streamID waits for this machine. It has sent all its holds by then.
 func (t *Table) BecomeMember(streamID uint64) {
-	t.completeStreamID = streamID
+	t.adoptionWriter = streamID
 	for _, hold := range t.List() {
 		if hold.dueRank = nil; hold.streamID != streamID {
 			t.drop(hold)

@@ -67,7 +67,7 @@ func (t *Table) storeLatest(hold *Hold) {
 	}
 	if hold.storeError = err; err != nil {
 		t.config.Monitor.Logger.Error("cannot store unsaved writes", "error", err)
-		t.completeStreamID = 0
+		t.adoptionWriter = 0
 	}
 	if err != nil || !t.isNeeded(hold) {
 		drafts.Release(latest.draft)

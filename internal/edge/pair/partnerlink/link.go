@@ -118,7 +118,7 @@ func (l *Link) Call(request *api.PairRequest, timeout time.Duration) (response *
 		l.config.Store.SetPartnerSalvageCount(response.GetMember().GetSalvageCount())
 	}
 	l.clock, l.clockTime = l.DecodeClock(response), monitor.Now()
-	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil && request.GetHold() == nil {
+	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil && request.GetHold() == nil && request.GetListHolds() == nil {
 		l.ObserveLateness(monitor.Now() - startTime - ordinaryLatency)
 	}
 	return response, nil

@@ -119,6 +119,9 @@ func (r *Rewriter) removeUnsentDirectory(op *call.Operation, name *call.Name) er
 		return err
 	}
 	directoryID := r.tree.GetView(name.Key).Inode.GetFileId()
+	if r.checkpoints.MayBeSalvagedIntoUnsent() {
+		return filesystem.ErrCutOff
+	}
 	r.checkpoints.PublishUnsentCheckpoints()
 	inside := r.log.ListRecordsIn(directoryID)
 	if slices.ContainsFunc(inside, func(record *oplog.Record) bool {
@@ -212,6 +215,9 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 		return filesystem.ErrCutOff // the removal of the name's former file must commit first
 	case r.tree.ReliesOnRestriction(source.Directory, destination.Directory):
 		return filesystem.ErrCutOff // the moved records would not wait for that restriction
+	}
+	if r.checkpoints.MayBeSalvagedIntoUnsent() {
+		return filesystem.ErrCutOff
 	}
 	r.checkpoints.PublishUnsentCheckpoints()
 	rewrites := r.ListMoveRewrites(r.listDirectoryRecords(source.Key), destination)

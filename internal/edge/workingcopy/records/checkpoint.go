@@ -51,6 +51,7 @@ type Checkpoints struct {
 
 	checkpoints          map[*nodes.Node]*Checkpoint
 	recoveredCheckpoints []*Checkpoint // of the previous primary term
+	lostHoldDirectoryIDs []string      // the other filer may salvage unflushed writes into these
 }
 
 // NewCheckpoints returns a Checkpoints with its collaborators.
@@ -203,6 +204,11 @@ func (c *Checkpoints) PublishRecoveredCheckpoints() {
 		c.publishRecoveredRecord(recovered.record, recovered.storeKey)
 	}
 	c.recoveredCheckpoints = nil
+}
+
+// MayBeSalvagedIntoUnsent reports whether the other filer may have unflushed writes in an unsent directory, which must then keep its ID.
+func (c *Checkpoints) MayBeSalvagedIntoUnsent() bool {
+	return slices.ContainsFunc(c.lostHoldDirectoryIDs, func(id string) bool { return c.log.GetNewDirectory(id) != nil })
 }
 
 // PublishUnsentCheckpoints precedes a rewrite of an unsent directory, which finds only what is in the log.

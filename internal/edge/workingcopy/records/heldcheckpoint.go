@@ -79,7 +79,11 @@ func (f *Flushes) reportLostHolds() {
 		}
 		f.config.Logger.Warn("this filer may lack the last unflushed writes of an SMB client; if the other filer has them, they become a conflict copy",
 			"path", path, "uid", guard.GetUser().GetUid())
-		deletions = append(deletions, replica.NewDeletion(stored.Key))
+		if directoryID := guard.GetKey().GetDirectoryId(); f.log.GetNewDirectory(directoryID) != nil {
+			f.checkpoints.lostHoldDirectoryIDs = append(f.checkpoints.lostHoldDirectoryIDs, directoryID) // the guard stays for a later primary term
+		} else {
+			deletions = append(deletions, replica.NewDeletion(stored.Key))
+		}
 	})
 	if len(deletions) > 0 {
 		f.primaryTerm.Apply(deletions...)
