@@ -88,6 +88,8 @@ Add two mutations: the standby forgets its holds; a hold is answered before the 
 
 ## Part B: pipelined write-through
 
+[Built](pipelined-write-through.md), with another step 3.
+
 Files: `edge/pair/{registry,durability,claim}.go`, `pair/{writethrough,registryclient}`, `pair/drafttable/upload.go`; `edge/filestore/{early,store}.go`, `filestore/{upload,checkpoint}`;
 `hub/registry`, `hub/{verify,archive}.go`; `edge/vfs/saving/saving.go`.
 
