@@ -46,7 +46,7 @@ The later build had timers in it, and includes other changes of the same day, su
 | Median on the idle machine, ms | 4 KiB | 1 MiB |
 |---|---|---|
 | Samba and the client, without a filer | 0.33 | 3.2 |
-| FUSE and the rest of the front end, by subtraction | 0.34 | 0.7 |
+| FUSE and the rest of the front end, by subtraction | 0.34 | 0.9 |
 | The filer's own write, and its hold | 0.13 | 0.8 |
 | Waiting for the standby | 0.63 | 1.9 |
 | Of which the standby's handler | 0.04 | 0.3 |

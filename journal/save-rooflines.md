@@ -2,7 +2,7 @@
 
 Paths are below `internal/`. **Counts** are from strace, perf and heap profiles of a local cluster at bec081b2, one run each.
 The machine was overloaded, so I took no times except WAN round trips (RTT, 250 ms). **Floors** are calculated from primitives that were measured on an idle machine:
-LAN round trip 0.2 ms (0.65 ms with 1 MiB), fdatasync 0.2 ms (0.85 ms per MiB), a FUSE request with smbd's part 0.1 to 0.18 ms. † is inferred from the source. Nothing below is built or prototyped.
+LAN round trip 0.2 ms (0.65 ms with 1 MiB), fdatasync 0.2 ms (0.85 ms per MiB), a FUSE request with smbd's part 0.1 to 0.18 ms. † is inferred from the source. Nothing below was built when this was written.
 
 Two traps for measurements:
 - **The 98 kB is mostly accounting.** `/proc/PID/io` charges a whole 64 KiB folio for each dirtied page of the log, which is zero-filled in 64 KiB writes. For 5,000 saves of 4 KiB it says 88 kB each;
@@ -61,6 +61,8 @@ At 1 Gbit/s, MB/s in successive seconds: down 4, 16, 58, 123, 102, 120, 112, 115
 "Front end" (`frontend/fuse`, `frontend/smb`) is a fourth part without a design. **Three rows cannot be met without it.**
 
 ## Part A: answer writes from memory
+
+[What was built](held-writes.md) differs from this design.
 
 Files: `edge/pair/{machine,partner,primaryterm,secondparty,confirm,takeover}.go`, `pair/{stream,localstore,salvage,partnerlink,recordset}`, `pair/drafttable` except `upload.go`, new `pair/heldwrites`;
 `edge/filestore/{file,compact,staging}.go`, `filestore/{segment,extent}`; `edge/replica`, `edge/content`; `storage/kv`; `net/transport/{partner,attachment,direct*}.go`;
