@@ -12,9 +12,10 @@ const (
 	// Above maxIdleLeases, the leases unused for surplusLeaseIdleTime are returned.
 	maxIdleLeases        = 200_000
 	surplusLeaseIdleTime = time.Hour
-	// LeaseSweepInterval is the time between two searches for idle leases, and SweepStepInterval that between the steps of one.
+	// LeaseSweepInterval is the time between two searches for idle leases.
 	LeaseSweepInterval = 30 * time.Second
-	SweepStepInterval  = 10 * time.Millisecond
+	// SweepStepInterval is the time between the steps of one search.
+	SweepStepInterval = 10 * time.Millisecond
 	// maxStepLength bounds the directories and catalog lookups of one step, which holds the mutex.
 	maxStepLength = 128
 )
