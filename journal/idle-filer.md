@@ -74,3 +74,10 @@ classes, which took 4 MB in every process, became a length check. With `GOMAXPRO
 
 The standby uses 0.5% and 50 to 60 MB. So CPU time fell by 30% and sits at the target, not under it, and a primary that has worked stays above 60 MB: 31 MB is the
 program's file, and the rest is the memtables, one 1 MB buffer per FUSE reader, and a fragmented heap.
+
+## Many idle leases
+
+`leasefs-bench idle-leases --leases 100000`, one run on a busy machine: the primary had 335 MB and used 4.4% of a core two minutes after the commits. Half of that time was the one sweep that looks up each newly idle name.
+It held the mutex for 1.3 s in one piece, so every open waited for it. The sweep now makes steps of 128 lookups, 10 ms apart (`TestSweepReturnsManyAbsentNamesInSteps`). That saves no CPU time.
+
+I expected the lease table to dominate the live heap of 166 MB. It had 29 MB. The nodes of the 34,000 files that the kernel still knew had about 65 MB, and the store's cache and the chunk index most of the rest. None of that was reduced.
