@@ -3093,7 +3093,8 @@ type CommitRequest struct {
 	Part        *SavePart   `protobuf:"bytes,161,opt,name=part,proto3" json:"part,omitempty"`                          // if set, the group is only staged, and the response is empty
 	IsStaged    bool        `protobuf:"varint,162,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"` // set by the leader that applies a decided save: no epoch or collection generation is checked
 	// Likewise: an earlier part has taken effect. If the group is rejected, only the names that another office has taken become copies.
-	MustTakeEffect bool `protobuf:"varint,163,opt,name=must_take_effect,json=mustTakeEffect,proto3" json:"must_take_effect,omitempty"`
+	MustTakeEffect bool     `protobuf:"varint,163,opt,name=must_take_effect,json=mustTakeEffect,proto3" json:"must_take_effect,omitempty"`
+	AwaitedPackIds []string `protobuf:"bytes,164,rep,name=awaited_pack_ids,json=awaitedPackIds,proto3" json:"awaited_pack_ids,omitempty"` // as in RegistryUpdate
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3203,6 +3204,13 @@ func (x *CommitRequest) GetMustTakeEffect() bool {
 		return x.MustTakeEffect
 	}
 	return false
+}
+
+func (x *CommitRequest) GetAwaitedPackIds() []string {
+	if x != nil {
+		return x.AwaitedPackIds
+	}
+	return nil
 }
 
 // SavePart is the position of a group in a save of one file set that needs several groups.
@@ -6804,7 +6812,7 @@ const file_hub_proto_rawDesc = "" +
 	"kept_names\x18\x8c\x01 \x03(\tR\tkeptNames\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xdc\x03\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x87\x04\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -6817,7 +6825,8 @@ const file_hub_proto_rawDesc = "" +
 	"\fshared_saves\x18\xab\x01 \x03(\v2\x11.leasefs.MutationR\vsharedSaves\x12&\n" +
 	"\x04part\x18\xa1\x01 \x01(\v2\x11.leasefs.SavePartR\x04part\x12\x1c\n" +
 	"\tis_staged\x18\xa2\x01 \x01(\bR\bisStaged\x12)\n" +
-	"\x10must_take_effect\x18\xa3\x01 \x01(\bR\x0emustTakeEffectJ\x06\b\xa0\x01\x10\xa1\x01\"b\n" +
+	"\x10must_take_effect\x18\xa3\x01 \x01(\bR\x0emustTakeEffect\x12)\n" +
+	"\x10awaited_pack_ids\x18\xa4\x01 \x03(\tR\x0eawaitedPackIdsJ\x06\b\xa0\x01\x10\xa1\x01\"b\n" +
 	"\bSavePart\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\tR\x06saveId\x12'\n" +
 	"\x05lease\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x14\n" +

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -13,6 +14,10 @@ const (
 	minPackPollInterval, maxPackPollInterval = 2 * time.Millisecond, 100 * time.Millisecond
 	maxAwaitedPackCount                      = 4096
 )
+
+func listAwaitedPacks(request *api.HubRequest) []string {
+	return slices.Concat(request.GetRegistry().GetUpdate().GetAwaitedPackIds(), request.GetCommit().GetAwaitedPackIds())
+}
 
 // awaitPacks blocks until the object store has all of packIDs.
 func (n *Node) awaitPacks(packIDs []string) *api.HubError {

@@ -315,6 +315,7 @@ func (v *validator) checkWatch(request *api.WatchRequest) {
 
 func (v *validator) checkCommit(request *api.CommitRequest) {
 	v.checkID("operation_id", request.OperationId)
+	v.checkCount("the number of awaited_pack_ids", len(request.AwaitedPackIds), 0, maxAwaitedPackCount)
 	maxMutations, maxShards := namespace.MaxGroupMutations, 2
 	if len(request.Mutations) > 0 && request.Mutations[0].GetRevision() >= 2 {
 		maxMutations, maxShards = namespace.MaxDocumentMutations, 2*namespace.MaxDocumentDirectories

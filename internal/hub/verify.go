@@ -33,7 +33,7 @@ func (n *Node) findDamage(ranges []*api.ContentRange) (*api.HubResponse, *api.Hu
 // dispatchVerified verifies the manifests of a request in the last generation that this node knows.
 // A shard that has a later one refuses the request and reports it.
 func (n *Node) dispatchVerified(requester *api.Requester, request *api.HubRequest) (*api.HubResponse, *api.HubError) {
-	if err := n.awaitPacks(request.GetRegistry().GetUpdate().GetAwaitedPackIds()); err != nil {
+	if err := n.awaitPacks(listAwaitedPacks(request)); err != nil {
 		return nil, err
 	}
 	contents := state.ListContents(request.GetCommit())

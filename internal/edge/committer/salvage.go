@@ -218,7 +218,7 @@ func sendSalvage(config Config, batch []*oplog.Record, request *api.CommitReques
 		return err
 	}
 	for transfer := (&content.Transfer{}); ; transfer.IgnoreStored = true {
-		err := UploadDrafts(config, batch, request.GetMutations(), transfer)
+		err := UploadDrafts(config, batch, request.GetMutations(), transfer, nil)
 		if err == nil {
 			_, err = callHub(&api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}})
 		}

@@ -43,12 +43,12 @@ func (e *UploadError) Error() string {
 
 func (e *UploadError) Unwrap() error { return e.Cause }
 
-// UploadDrafts stores the bytes of each record in the object store and names them in its mutation.
-func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutation, transfer *content.Transfer) error {
+// UploadDrafts stores the bytes of each record in the object store and names them in its mutation. pipeline may be nil.
+func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutation, transfer *content.Transfer, pipeline *Pipeline) error {
 	upload := func(index int, transfer *content.Transfer) (err error) {
 		inode := mutations[index].GetInode()
 		mutations[index].IsWholeSave = records[index].Draft.GetBase().GetSize() == 0
-		if inode.Content, err = config.Content.Upload(records[index].Draft, transfer); err != nil {
+		if inode.Content, err = pipeline.uploadDraft(config.Content, records[index].Draft, transfer); err != nil {
 			return &UploadError{records[index], err}
 		}
 		return nil

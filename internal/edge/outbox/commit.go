@@ -126,7 +126,13 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 			return err
 		}
 	}
-	parts, err := c.prepareCommit(group, false)
+	var pipeline *committer.Pipeline
+	if len(group.Records) <= committer.MaxPipelinedRecords {
+		isShared := slices.ContainsFunc(group.Records, c.preparer.isNameShared)
+		pipeline = committer.NewPipeline(c.config.Scheduler, func() bool { return isShared || group.Transfer.IsAwaited.Load() })
+		defer c.monitor.RunUnlocked(pipeline.Wait) //nolint:errcheck // the commit's result decides
+	}
+	parts, err := c.prepareCommit(group, pipeline, false)
 	if err != nil {
 		return err
 	}
@@ -135,17 +141,19 @@ func (c *Committer) attemptCommit(group *oplog.Group) error {
 
 // preparedCommit is a request without its file sets, whose contents the hub has.
 type preparedCommit struct {
-	group   *oplog.Group // the claimed group, or some of its records
-	request *api.CommitRequest
-	shard   *hubsession.Shard // of the first record
+	group    *oplog.Group // the claimed group, or some of its records
+	request  *api.CommitRequest
+	shard    *hubsession.Shard   // of the first record
+	pipeline *committer.Pipeline // nil unless the contents may still be in flight
 }
 
 // commitPrepared blocks.
 func (c *Committer) commitPrepared(prepared *preparedCommit) error {
-	response, err := c.commitWithFileSets(&call.Operation{}, prepared.shard, prepared.group, prepared.request)
+	response, err := c.commitWithFileSets(prepared)
 	if err != nil {
 		return err
 	}
+	_ = c.monitor.RunUnlocked(prepared.pipeline.Wait) // the cache gets the chunks before the log releases the drafts
 	// A rejection has the heads that another office has written, without the other members of that commit.
 	if isCurrent, err := c.preparer.listings.WaitForMemberCommits(&call.Operation{}, response.GetCommit().GetEntries()...); !isCurrent {
 		return cmp.Or(err, filesystem.ErrCutOff)
@@ -156,7 +164,7 @@ func (c *Committer) commitPrepared(prepared *preparedCommit) error {
 }
 
 // prepareCommit blocks. It freezes a claimed group, and returns its first request, or with isWhole all that it needs.
-func (c *Committer) prepareCommit(group *oplog.Group, isWhole bool) (parts []*preparedCommit, err error) {
+func (c *Committer) prepareCommit(group *oplog.Group, pipeline *committer.Pipeline, isWhole bool) (parts []*preparedCommit, err error) {
 	var mutations []*api.Mutation
 	for _, record := range group.Records {
 		mutation := proto.CloneOf(record.Mutation)
@@ -169,7 +177,7 @@ func (c *Committer) prepareCommit(group *oplog.Group, isWhole bool) (parts []*pr
 	position := c.log.Freeze(group, c.monitor.GenerateID())
 	for rest := group; rest != nil && (isWhole || parts == nil); {
 		prefix := c.outcomes.selectRecordsToSend(rest)
-		part, err := c.prepareRequest(prefix, mutations[:len(prefix.Records)], &group.Transfer, position)
+		part, err := c.prepareRequest(prefix, mutations[:len(prefix.Records)], &group.Transfer, pipeline, position)
 		if err != nil {
 			return nil, err
 		}
@@ -179,18 +187,20 @@ func (c *Committer) prepareCommit(group *oplog.Group, isWhole bool) (parts []*pr
 }
 
 // prepareRequest blocks. mutations are those of group with their fences, and position is that of its operation ID.
-func (c *Committer) prepareRequest(group *oplog.Group, mutations []*api.Mutation, transfer *content.Transfer, position uint64) (*preparedCommit, error) {
+func (c *Committer) prepareRequest(
+	group *oplog.Group, mutations []*api.Mutation, transfer *content.Transfer, pipeline *committer.Pipeline, position uint64,
+) (*preparedCommit, error) {
 	request := &api.CommitRequest{OperationId: group.OperationID, Mutations: mutations}
 	c.preparer.setCommitFlags(group.Records, request.GetMutations())
 	if err := c.monitor.RunUnlocked(func() error {
-		return committer.UploadDrafts(c.config.NewCommitterConfig(), group.Records, request.GetMutations(), transfer)
+		return committer.UploadDrafts(c.config.NewCommitterConfig(), group.Records, request.GetMutations(), transfer, pipeline)
 	}); err != nil {
 		return nil, err
 	}
 	if err := c.preparer.loadDisplacedVersions(request.GetMutations()); err != nil {
 		return nil, err
 	}
-	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations(), c.recentSaves); err != nil {
+	if err := c.preparer.revealUndoneEdits(group.Records, request.GetMutations(), c.recentSaves, pipeline); err != nil {
 		return nil, err
 	}
 	if err := c.monitor.WaitDurable(position); err != nil {
@@ -207,22 +217,26 @@ func (c *Committer) prepareRequest(group *oplog.Group, mutations []*api.Mutation
 	if err := c.preparePreviousEpoch(group, request.GetMutations()); err != nil {
 		return nil, err
 	}
-	return &preparedCommit{group, request, shard}, nil
+	request.AwaitedPackIds = pipeline.ListPacks()
+	return &preparedCommit{group, request, shard, pipeline}, nil
 }
 
-// sendCommit is call for the request that commits group. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.
-func (c *Committer) sendCommit(op *call.Operation, shard *hubsession.Shard, group *oplog.Group, request *api.CommitRequest) (*api.HubResponse, error) {
+// sendCommit blocks. Each repetition counts as a failure, since the hub refuses a commit that it cannot archive.
+func (c *Committer) sendCommit(prepared *preparedCommit) (*api.HubResponse, error) {
+	group, request, shard := prepared.group, prepared.request, prepared.shard
 	newAttempt, isRepeated := hubcall.RepeatWithinEpoch(shard, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}}), false
 	if group.IsSent = request.GetPart() == nil; group.Transfer.IsAwaited.Load() {
 		c.monitor.Changed().Broadcast()
 	}
 	defer func() { group.IsSent = false }()
-	return c.hubCalls.CallRepeatedly(op, shard, committer.ComputeCommitTimeout(request), func() *api.HubRequest {
+	return c.hubCalls.CallRepeatedly(&call.Operation{}, shard, committer.ComputeCommitTimeout(request), func() *api.HubRequest {
 		if isRepeated {
 			group.IsSent = false
 			c.ordering.NoteCommitAttempt(group, filesystem.ErrUnavailable)
 		}
-		isRepeated = true
+		if isRepeated = true; prepared.pipeline.HasFailed() {
+			return nil
+		}
 		return newAttempt()
 	})
 }

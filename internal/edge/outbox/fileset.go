@@ -10,17 +10,15 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/fileset"
-	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/oplog"
 )
 
 // maxConcurrentRecalls bounds the members whose leases recallMembers requests at once.
 const maxConcurrentRecalls = 256
 
-// commitWithFileSets blocks. It gives request, which commits group, its file sets and sends it.
-func (c *Committer) commitWithFileSets(
-	op *call.Operation, shard *hubsession.Shard, group *oplog.Group, request *api.CommitRequest) (response *api.HubResponse, err error,
-) {
+// commitWithFileSets blocks. It gives the request of prepared its file sets and sends it.
+func (c *Committer) commitWithFileSets(prepared *preparedCommit) (response *api.HubResponse, err error) {
+	group, request := prepared.group, prepared.request
 	for _, isLeaseLost := range []bool{false, true} {
 		if request.FileSets, err = c.prepareFileSets(group, request.GetMutations()); err != nil {
 			return nil, err
@@ -28,7 +26,7 @@ func (c *Committer) commitWithFileSets(
 		for _, set := range request.GetFileSets() {
 			set.RequiresTree = set.GetRequiresTree() && !isLeaseLost
 		}
-		response, err = c.sendCommit(op, shard, group, request)
+		response, err = c.sendCommit(prepared)
 		if err == nil || control.GetCode(err) != api.HubError_STALE_FENCE {
 			break
 		}

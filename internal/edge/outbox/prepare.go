@@ -94,6 +94,12 @@ func NewPreparer(
 	}
 }
 
+// isNameShared reports whether other offices write the name of record too, so that one may soon wait for its commit.
+func (p *Preparer) isNameShared(record *oplog.Record) bool {
+	held := p.leaseTable.Get(record.Key())
+	return held != nil && held.IsShared || record.Mutation.GetSharedSet() != nil
+}
+
 // setCommitFlags completes the mutations of a group, which have their fences.
 func (p *Preparer) setCommitFlags(records []*oplog.Record, mutations []*api.Mutation) {
 	for _, mutation := range mutations {

@@ -9,6 +9,7 @@ import (
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
@@ -33,7 +34,9 @@ func (c *Committer) rememberSaves(mutations []*api.Mutation) {
 
 // revealUndoneEdits may block. It turns the listed copy of a reloaded head into a visible one if the save's bytes
 // lack the edit of that head. The mutations of records have their contents.
-func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.Mutation, recentSaves *simplelru.LRU[string, *api.Entry]) error {
+func (p *Preparer) revealUndoneEdits(
+	records []*oplog.Record, mutations []*api.Mutation, recentSaves *simplelru.LRU[string, *api.Entry], pipeline *committer.Pipeline,
+) error {
 	histories := map[namespace.Key][]*api.Entry{} // a group can have many versions of one name
 	for index, save := range mutations {
 		replaced, record := save.GetReplaced(), records[index]
@@ -74,10 +77,18 @@ func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.M
 			continue
 		}
 		err := p.monitor.RunUnlocked(func() (err error) {
-			replaced.Visible, err = p.compareContents(older, head, save.GetInode().GetContent())
+			saved := save.GetInode().GetContent()
+			if saved.GetDepth() > 0 || slices.ContainsFunc(mutations[:index], func(earlier *api.Mutation) bool {
+				return earlier.GetIsSave() && (earlier.GetInode().GetContent() == older || earlier.GetInode().GetContent() == head)
+			}) {
+				if err := pipeline.Wait(); err != nil { // the comparison reads chunks of this commit
+					return err
+				}
+			}
+			replaced.Visible, err = p.compareContents(older, head, saved, record.Draft)
 			return err
 		})
-		if p.monitor.IsClosed() || err != nil && !p.hub.GetShard(record.Key().DirectoryID).IsConnected() {
+		if p.monitor.IsClosed() || err != nil && (pipeline.HasFailed() || !p.hub.GetShard(record.Key().DirectoryID).IsConnected()) {
 			return err
 		} // a version that cannot be read on a working link leaves the copy listed
 	}
@@ -85,10 +96,14 @@ func (p *Preparer) revealUndoneEdits(records []*oplog.Record, mutations []*api.M
 }
 
 // compareContents blocks without the mutex, and returns the result of provenance.DetectUndoneEdit.
-func (p *Preparer) compareContents(older, head, saved *api.Content) (undoesEdit bool, err error) {
+func (p *Preparer) compareContents(older, head, saved *api.Content, savedDraft *api.Draft) (undoesEdit bool, err error) {
 	var versions []provenance.ComparedVersion
 	for _, root := range []*api.Content{older, head, saved} {
-		file, chunks := p.config.Content.Open(content.NewDraft(root)), root.GetChunks()
+		draft := content.NewDraft(root)
+		if root == saved {
+			draft = savedDraft
+		}
+		file, chunks := p.config.Content.Open(draft), root.GetChunks()
 		defer file.Close()
 		if lister, isLister := p.config.Content.(content.ChunkLister); isLister && root.GetDepth() > 0 {
 			if chunks, err = lister.ListChunks(root); err != nil {

@@ -132,7 +132,7 @@ func (c *Committer) attemptSave(groups []*oplog.Group, leaseKey namespace.Key) (
 	}
 	var parts []*preparedCommit
 	for _, group := range groups {
-		prepared, err := c.prepareCommit(group, true)
+		prepared, err := c.prepareCommit(group, nil, true)
 		if err != nil {
 			return group, err
 		}
@@ -145,10 +145,10 @@ func (c *Committer) attemptSave(groups []*oplog.Group, leaseKey namespace.Key) (
 	shard := c.hub.GetShard(leaseKey.DirectoryID)
 	for index, part := range parts {
 		group := part.group.Records[0].Group()
-		if _, err := c.sendCommit(&call.Operation{}, shard, group, &api.CommitRequest{
+		if _, err := c.sendCommit(&preparedCommit{shard: shard, group: group, request: &api.CommitRequest{
 			OperationId: part.request.GetOperationId(), Mutations: part.request.GetMutations(), FileSets: part.request.GetFileSets(),
 			Part: &api.SavePart{SaveId: decision.GetSaveId(), Lease: decision.GetLease(), Index: uint32(index)},
-		}); err != nil {
+		}}); err != nil {
 			return group, err
 		}
 	}
