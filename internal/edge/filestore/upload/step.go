@@ -17,10 +17,12 @@ import (
 
 const (
 	// MinStepSize is the changed bytes of the first step of an upload.
-	MinStepSize      = 1 << 20
-	maxStepSize      = 4 << 20
-	maxStepItemCount = 4096
-	minStepCost      = 16 << 10 // bounds the number of tiny uploads in flight
+	MinStepSize        = 1 << 20
+	maxStepSize        = 4 << 20
+	minAwaitedStepSize = 512 << 10 // above chunk.MaxSize, which a step can leave to the next
+	awaitedStepCount   = 64
+	maxStepItemCount   = 4096
+	minStepCost        = 16 << 10 // bounds the number of tiny uploads in flight
 )
 
 var (
@@ -77,15 +79,25 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 	hasData := submission.size > 0
 	storeIndex, newChunks := submission.addIndexChunk, u.newChunks
 	earlierChunks, _ := newChunks.Get(u.lineageID)
+	var stepShortcuts shortcutSelector
 	for _, next := range chunks {
-		u.builder.Add(next.ref, storeIndex)
+		if u.builder.Add(next.ref, storeIndex); next.encoded != nil {
+			stepShortcuts.add(next.ref, true)
+		}
 		u.shortcuts.add(next.ref, next.encoded != nil || !chunk.IsHole(next.ref) && slices.Contains(earlierChunks, chunk.GetPrefix(next.ref.Hash)))
 	}
 	if isFinal || hasData {
 		current.partial = u.builder.BuildRoot(storeIndex)
 	}
+	// An office that follows the upload has the earlier steps, and fetches this one together with its index.
+	isFollowed := u.transfer.IsAwaited.Load() && hasData && (!isFinal || u.chunkedBytes >= MinStepSize)
+	if isFollowed {
+		stepShortcuts.attachTo(current.partial)
+	}
 	if isFinal && u.shouldStop == nil {
-		u.shortcuts.attachTo(current.partial)
+		if !isFollowed {
+			u.shortcuts.attachTo(current.partial)
+		}
 		newChunks.Remove(u.lineageID) // the next upload is another version
 	} else if listed := u.shortcuts.listNewChunks(); len(listed) > len(earlierChunks) {
 		newChunks.Add(u.lineageID, listed)

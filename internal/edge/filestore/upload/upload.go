@@ -91,14 +91,15 @@ func (u *upload) advanceBaseStream(position uint64) {
 // addItem runs a step whenever enough has accumulated.
 func (u *upload) addItem(item planItem) error {
 	for item.start < item.end {
-		if u.changedBytes >= u.getStepSize() || len(u.items) >= maxStepItemCount {
+		stepSize := u.getStepSize()
+		if u.changedBytes >= stepSize || len(u.items) >= maxStepItemCount {
 			if _, err := u.runStep(false); err != nil {
 				return err
 			}
 		}
 		part := item
 		if item.ref == nil {
-			part.end = min(item.end, item.start+u.getStepSize()-u.changedBytes)
+			part.end = min(item.end, item.start+stepSize-u.changedBytes)
 			u.changedBytes += part.end - part.start
 		}
 		if last := len(u.items) - 1; last >= 0 && item.ref == nil && u.items[last].ref == nil {
@@ -111,8 +112,11 @@ func (u *upload) addItem(item planItem) error {
 	return nil
 }
 
-// getStepSize starts small, so that the first bytes reach the link, and a waiting office, early.
+// getStepSize starts small, so that the first bytes reach the link early. A waiting office trails the upload by its largest step.
 func (u *upload) getStepSize() uint64 {
+	if u.transfer.IsAwaited.Load() {
+		return min(max(u.view.Size/awaitedStepCount, minAwaitedStepSize), maxStepSize)
+	}
 	return min(max(u.chunkedBytes/8, MinStepSize), maxStepSize)
 }
 
