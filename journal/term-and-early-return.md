@@ -55,8 +55,7 @@ keeps the gain without that. `BenchmarkOutage` had 55 refusals in the cut-off of
 
 `leasefs-bench turns --turns 40` passes one file between eight offices. Two seconds after a save, the median open fell from 370 to 199 ms, and the
 slowest from 503 to 271. Directly after a save nothing changed: the slowest open takes 384 ms (in place) and 549 ms (by rename) beyond the two
-round trips, against a target of 50. The holder uploads, commits and releases in three serial round trips. Sending the commit with the last
-pack, and the release with the commit, would remove two of them; neither is built.
+round trips, against a target of 50. The holder uploaded, committed and released in three serial round trips.
 
-A release that the hub applies after a named commit was examined later, and not built either. By calculation it leaves half the difference of the two round trips, up to 110 ms.
-And the office would have surrendered the lease of an uncommitted save. If the hub were lost then, the lease could not be reclaimed, and the save would become a conflict copy.
+A release that the hub applies after a named commit was first rejected. The office would have surrendered the lease of an uncommitted save, and could not have reclaimed it after a loss of the hub.
+[A later design](lease-moves.md) solves that, and removes two of the round trips.
