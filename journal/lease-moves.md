@@ -14,7 +14,7 @@ The holder sends all three without waiting, and the hub orders them.
 
 | Message | Waits at the hub for | Field |
 |---|---|---|
-| The commit of a shared or awaited name | Its last packs, as a [write-through record](write-through.md) does | `CommitRequest.awaited_pack_ids` |
+| The commit of a shared or awaited name | Its last packs, as a write-through record does | `CommitRequest.awaited_pack_ids` |
 | The release | An outcome of each commit in flight. Without one it fails and has no effect | `LeaseRelease.after` |
 
 An [earlier design](term-and-early-return.md) rejected this release, because the office would surrender the lease of an uncommitted save. The filer now keeps

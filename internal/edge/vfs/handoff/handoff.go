@@ -1,6 +1,6 @@
 // Package handoff gives a recalled lease to another office once its saves have committed, or refuses the recall.
 //
-// Invariant: a lease leaves only when its name has no edit session, and the hub has an outcome for each of its records.
+// Invariant: a lease leaves only when its name has no edit session, and the hub applies the release only after an outcome for each of its records.
 package handoff
 
 import (
