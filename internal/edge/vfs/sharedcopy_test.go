@@ -155,3 +155,24 @@ func TestNoCommitHasPartOfASynchronization(t *testing.T) {
 		}
 	})
 }
+
+func TestSynchronizationAfterALostLeaseAddsNoVisibleCopy(t *testing.T) {
+	synchronize := func(p participant, text string) {
+		model, _ := p.edit(modelPath)
+		p.writeHandle(model, text)
+		p.rewrite(text, usersPath)
+		p.close(model)
+	}
+	runWithModel(t, func(f *testCluster, alice, bob participant) {
+		synchronize(alice, "one")
+		f.waitUntilConverged()
+		f.leeds.IsCut = true
+		synchronize(alice, "two")
+		f.world.Sleep(regrantWait)
+		synchronize(bob, "bob")
+		f.healAndCommit()
+		alice.fs.Release(alice.log)
+		synchronize(alice.joinModel(), "new")
+		f.requireWholeCopy(map[string]string{modelPath: "new", usersPath: "new"}, newModel(map[string]string{modelPath: "two", usersPath: "two"}))
+	})
+}
