@@ -93,6 +93,8 @@ Prompt retries alone gave 832 / 1,257 and 2,901 / 3,984.
 
 ## What remains
 
+- **A synchronization directly after another office's** misses its target. The upload of the other's 15 MB alone takes 2.4 s of the 4.6 s; the rest was not traced.
+- **A contended borrow** waits for the turns of the other three offices, so it takes about three lease moves.
 - **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
 - **Share modes of log handles** bind one office. The others would need to know which offices have participants.
 - **Temporary files** are covered only inside `NAME_backup`. The name `Revit_temp` has no stem, so it does not say which model's set it would belong to.
