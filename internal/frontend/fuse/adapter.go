@@ -43,6 +43,7 @@ func newAdapter(config Config, connection *device.Connection) *adapter {
 	}
 	if config.Samba != nil {
 		a.breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)
+		connection.ExpectRemoteCallers()
 	}
 	a.requests = &requestParser{samba: config.Samba, smbd: a.smbd, connection: connection, clients: clients, symlinks: newSymlinkTable()}
 	a.restarts = &restartManager{fileSystem: fileSystem, connection: connection}

@@ -50,6 +50,8 @@ type Connection struct {
 	isPolling  atomic.Bool
 	isAborted  atomic.Bool
 	mayPoll    bool
+	// pollDuration is how long a worker that has replied polls for the next request.
+	pollDuration time.Duration
 }
 
 // fileSystemFunc returns the handler of the requests of connection.
@@ -75,7 +77,7 @@ func mountWith(mount mountFunc, newFileSystem fileSystemFunc, mountPoint string,
 	}
 	options.MaxWrite, options.Logger = MaxDataBytes, slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	c := &Connection{
-		file: os.NewFile(uintptr(descriptor), Path), logger: logger,
+		file: os.NewFile(uintptr(descriptor), Path), logger: logger, pollDuration: localPollDuration,
 		waitSignal: make(chan struct{}), ended: make(chan struct{}), mayPoll: runtime.GOMAXPROCS(0) >= minPollingProcessorCount,
 	}
 	c.device, _ = c.file.SyscallConn() // fails only for a nil file
@@ -93,6 +95,9 @@ func mountWith(mount mountFunc, newFileSystem fileSystemFunc, mountPoint string,
 func (c *Connection) addToReadiness(descriptor int) error {
 	return unix.EpollCtl(c.readinessDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
+
+// ExpectRemoteCallers makes the workers poll for the next request of a file server's client too. It must precede Serve.
+func (c *Connection) ExpectRemoteCallers() { c.pollDuration = remotePollDuration }
 
 // Serve returns when the mount has ended and all handlers have returned.
 func (c *Connection) Serve() {

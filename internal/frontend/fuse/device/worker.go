@@ -21,8 +21,10 @@ const (
 	maxSmallReplyBytes = 64 << 10
 	maxIdleWorkerCount = 256
 
-	// pollDuration covers the time in which a caller wakes up and makes its next system call.
-	pollDuration = 300 * time.Microsecond
+	// localPollDuration covers the time in which a caller wakes up and makes its next system call.
+	localPollDuration = 300 * time.Microsecond
+	// remotePollDuration also covers a server's round trip to its client.
+	remotePollDuration = 1500 * time.Microsecond
 	// A worker polls only if GOMAXPROCS is at least this, since it occupies a processor.
 	minPollingProcessorCount = 4
 )
@@ -106,7 +108,7 @@ func (w *worker) pollForRequest() (hasRequest bool) {
 		if unix.EpollCtl(w.readinessDescriptor, unix.EPOLL_CTL_DEL, int(descriptor), nil) != nil {
 			return
 		}
-		for startTime := time.Now(); !hasRequest && time.Since(startTime) < pollDuration; {
+		for startTime := time.Now(); !hasRequest && time.Since(startTime) < w.pollDuration; {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may be waiting for this core
 			hasRequest = w.readRequest(descriptor) == nil
 		}
