@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/replica"
 )
 
@@ -21,7 +22,7 @@ func TestWriteOpenOfADocumentWaitsUntilItsEditSessionIsDurable(t *testing.T) {
 	})
 }
 
-// timedPair takes a second for a confirmation and for an fsync.
+// timedPair takes a second for a confirmation and for an fsync. Only a confirmation vouches for the term.
 type timedPair struct {
 	*office
 	syncEndTime time.Duration // 0 while none has started
@@ -43,6 +44,8 @@ func (p *timedPair) Confirm(replica.ClockReading, time.Duration) error {
 	return nil
 }
 
+func (*timedPair) IsTermConfirmed(replica.ClockReading, time.Duration) bool { return false }
+
 func TestWriteOpenOverlapsItsFsyncAndItsConfirmation(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
@@ -51,5 +54,20 @@ func TestWriteOpenOverlapsItsFsyncAndItsConfirmation(t *testing.T) {
 		editor.write("plan.dwg", "base")
 		f.waitUntilConverged()
 		require.Equal(t, time.Second, f.measure(func() { editor.openPlan(forWriting) }))
+	})
+}
+
+func TestWriteOpenIsRefusedIfTheStandbyStopsVouchingDuringItsFsync(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).write("plan.dwg", "base")
+		f.waitUntilConverged()
+		f.leeds.IsCut, f.leeds.DurableDelay = true, time.Second
+		f.leeds.Process.Go(func() {
+			f.world.Sleep(time.Second / 2)
+			f.leeds.HasStandbyRebooted = true
+		})
+		_, err := f.leeds.as(2).tryOpen("plan.dwg", forWriting)
+		require.ErrorIs(t, err, filesystem.ErrCutOff)
 	})
 }

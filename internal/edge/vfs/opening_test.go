@@ -61,7 +61,7 @@ func TestWriteOpenSurvivesAnImmediateFailover(t *testing.T) {
 						require.NoError(t, err)
 					})
 					if mode == replica.ModePaired && holder == "leeds" {
-						require.Equal(t, 11*time.Millisecond, duration, "a repeat open is one confirmation and one fsync")
+						require.Equal(t, 10*time.Millisecond, duration, "a repeat open is one fsync, which also confirms the lease")
 					}
 					pair.failOver()
 					_, err := f.perth.as(2).tryOpen("plan.dwg", forWriting)

@@ -39,7 +39,7 @@ func TestFailedReplacementKeepsTheLease(t *testing.T) {
 	})
 }
 
-// stalledPair is an office whose standby answers no confirmation for stallDuration.
+// stalledPair is an office whose standby answers no call for stallDuration.
 type stalledPair struct {
 	laggingPair
 	stallDuration time.Duration
@@ -48,6 +48,11 @@ type stalledPair struct {
 func (p *stalledPair) Confirm(renewal replica.ClockReading, term time.Duration) error {
 	p.testCluster.world.Sleep(p.stallDuration)
 	return p.office.Confirm(renewal, term)
+}
+
+func (p *stalledPair) WaitDurable(position uint64) error {
+	p.testCluster.world.Sleep(p.stallDuration)
+	return p.laggingPair.WaitDurable(position)
 }
 
 // crash fails over without the writes of the deferred calls that a killed task runs.

@@ -274,6 +274,11 @@ func (s *slowStandby) Confirm(renewal replica.ClockReading, term time.Duration) 
 	return s.office.Confirm(renewal, term)
 }
 
+// IsTermConfirmed makes each write-open wait for the delay.
+func (s *slowStandby) IsTermConfirmed(renewal replica.ClockReading, term time.Duration) bool {
+	return s.delay == 0 && s.office.IsTermConfirmed(renewal, term)
+}
+
 func TestReopenThatWaitedDuringASaveKeepsTheBranch(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan.ods"}, func(f *testCluster, _, bob user) {

@@ -30,6 +30,10 @@ func (s *pausingStandby) Confirm(renewal replica.ClockReading, term time.Duratio
 	return nil
 }
 
+func (s *pausingStandby) IsTermConfirmed(renewal replica.ClockReading, term time.Duration) bool {
+	return s.office.IsTermConfirmed(renewal, term) && s.Confirm(renewal, term) == nil
+}
+
 func TestStandbyThatMissedTheLastRenewalsDoesNotEndTheTerm(t *testing.T) {
 	t.Parallel()
 	runWithFiles(t, []string{"plan", "other"}, func(f *testCluster, _, _ user) {

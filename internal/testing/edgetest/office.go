@@ -141,8 +141,8 @@ func (o *Office) ReadRunTime() time.Duration { return o.Machine.Now() }
 func (o *Office) ReadStandbyClock() replica.ClockReading { return o.StandbyClock }
 
 // IsTermConfirmed implements replica.PrimaryTerm.
-func (o *Office) IsTermConfirmed(replica.ClockReading, time.Duration) bool {
-	return !o.HasStandbyRebooted
+func (o *Office) IsTermConfirmed(_ replica.ClockReading, term time.Duration) bool {
+	return term != 0 && o.PairState.Mode == replica.ModePaired && !o.HasStandbyRebooted
 }
 
 // StartSync implements replica.PrimaryTerm.

@@ -79,9 +79,17 @@ func (l *Locker) storeOpening(op *call.Operation, name *call.Name) *edits.Openin
 	return l.edits.AddOpening(op, l.lifecycle.NewSession(op, name))
 }
 
-// confirmAtStandby blocks on replica.PrimaryTerm.Confirm, which carries the edit session of a write-open.
+// confirmAtStandby blocks for a round trip to the standby, which carries the edit session of a write-open.
 func (l *Locker) confirmAtStandby(op *call.Operation, name *call.Name, renewal replica.ClockReading, term time.Duration) error {
+	earlier := l.edits.FindOpening(op, name)
 	stored := l.storeOpening(op, name)
+	if stored != nil && stored != earlier && l.tree.GetView(name.Key).Inode != nil && l.primaryTerm.IsTermConfirmed(renewal, term) {
+		// The call that fsyncs the new record starts later, so its response confirms the epoch and has a new clock reading.
+		if err := l.monitor.WaitDurable(stored.Position()); err != nil || l.primaryTerm.IsTermConfirmed(renewal, term) {
+			stored.SetReplicated(err == nil)
+			return err
+		}
+	}
 	if stored != nil && (l.tree.GetView(name.Key).Inode != nil || l.primaryTerm.State().Mode == replica.ModeWriteThrough) {
 		l.primaryTerm.StartSync(stored.Position()) // it overlaps the confirmation
 	}
