@@ -24,3 +24,16 @@ func TestStartedSyncOverlapsAConfirmation(t *testing.T) {
 		require.Less(t, measureOpen(true), measureOpen(false))
 	})
 }
+
+func TestOvertakenResponseDoesNotSetTheStandbyClockBack(t *testing.T) {
+	runPair(t, func(_ *testOffice, a, _ *testMachine) {
+		var laterReading replica.ClockReading
+		a.calls.delayNextResponse = func() {
+			require.NoError(t, a.primaryTerm.WaitDurable(a.primaryTerm.Apply(replica.Record{Key: "s/open", Value: []byte("session")})))
+			laterReading = a.primaryTerm.ReadStandbyClock()
+		}
+		require.NoError(t, a.primaryTerm.Confirm(replica.ClockReading{}, 0))
+		require.NotZero(t, laterReading)
+		require.Equal(t, laterReading, a.primaryTerm.ReadStandbyClock())
+	})
+}

@@ -159,7 +159,10 @@ type testServer struct {
 	content *testContent
 }
 
-type callCounter struct{ callCount, payloadCount int }
+type callCounter struct {
+	callCount, payloadCount int
+	delayNextResponse       func() // may be nil
+}
 
 type testPeer struct {
 	host    *simnet.Host
@@ -178,6 +181,10 @@ func (p testPeer) Call(request *api.PairRequest, timeout time.Duration) (*api.Pa
 	})
 	if err != nil {
 		return nil, err
+	}
+	if delayResponse := p.counter.delayNextResponse; delayResponse != nil {
+		p.counter.delayNextResponse = nil
+		delayResponse()
 	}
 	return response.(*api.PairResponse), nil
 }

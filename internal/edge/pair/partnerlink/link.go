@@ -117,7 +117,9 @@ func (l *Link) Call(request *api.PairRequest, timeout time.Duration) (response *
 		l.salvageTime = startTime
 		l.config.Store.SetPartnerSalvageCount(response.GetMember().GetSalvageCount())
 	}
-	l.clock, l.clockTime = l.DecodeClock(response), monitor.Now()
+	if reading := l.DecodeClock(response); reading.BootID != l.clock.BootID || reading.Time >= l.clock.Time { // responses can overtake each other
+		l.clock, l.clockTime = reading, monitor.Now()
+	}
 	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil && request.GetHold() == nil && request.GetListHolds() == nil {
 		l.ObserveLateness(monitor.Now() - startTime - ordinaryLatency)
 	}
