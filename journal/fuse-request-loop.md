@@ -25,7 +25,7 @@ While a worker polled, each request still woke the thread in the runtime's polle
 and leaves it during a poll (d599cc2). In a later and slower hour that raised `getxattr` from 15,700 (13,400-17,300) to 18,000 (15,800-21,100).
 
 Samba's requests within one SMB operation are 60 to 300 µs apart, so the poll lasts 300 µs. With one NetBench client, 100 µs gave 3.3 and 4.0 times
-default Samba's time, and 500 µs gave 3.2 and 3.1.
+default Samba's time, and 500 µs gave 3.2 and 3.1. An exported mount [now polls for 1.5 ms](smb-requests.md#changes).
 
 ## Costs
 

@@ -58,7 +58,7 @@ At 1 Gbit/s, MB/s in successive seconds: down 4, 16, 58, 123, 102, 120, 112, 115
 | 1 Gbit/s, 2 GB | 16.0 s | 16.9 s at 118 MB/s + 2 RTT = 92% | 90% | Full rate within 3 RTT | C |
 | Commits of 50 kB | 1,250 a second | 875 a second x about 1.25 s for each† = 1,100 groups, 55 MB in flight | 70% | Today 6 MiB | C |
 
-"Front end" (`frontend/fuse`, `frontend/smb`) is a fourth part without a design. **Three rows cannot be met without it.**
+"Front end" (`frontend/fuse`, `frontend/smb`) is a fourth part without a design. **Three rows cannot be met without it.** [Measurements](smb-requests.md) later showed that the count of requests is the smaller cost.
 
 ## Part A: answer writes from memory
 
