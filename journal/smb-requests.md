@@ -25,7 +25,7 @@ Stock Samba makes these calls whatever the file system answers, and Linux caches
 
 | Requests of a save, with Samba 4.17 | What would remove them | Why not |
 |---|---|---|
-| 17 reads and writes of DOS attributes, and 3 reads of a POSIX ACL before the writes | `store dos attributes = no` | It loses creation times, and puts the flags in the mode that local programs see. |
+| 15 reads and writes of DOS attributes, and 3 reads of a POSIX ACL before the writes | `store dos attributes = no` | It loses creation times, and puts the flags in the mode that local programs see. |
 | 8 reads of a Windows ACL, 4 listings of streams | A cache inside smbd | It would be C. The mount also learns from those reads what Samba has checked. |
 | 9 for the stored spelling of a missing name | `case sensitive = yes` | Wildcards become case-sensitive. |
 | 8 lookups of missing names | Negative entries in the kernel | It saves 2, because the kernel repeats the lookup for a creation or a rename. Such an entry also hides other spellings. |
@@ -68,5 +68,5 @@ A write-open now trusts the standby's latest clock reading. A review found that 
 
 ## What remains
 
-With ten NetBench clients on a busy machine, a `GETXATTR` takes 0.14 ms instead of 0.02 ms, because it waits for the edge core's mutex. Such reads are a third of the requests' time,
+With ten NetBench clients on a busy machine, a `GETXATTR` takes 0.14 ms instead of 0.02 ms, because it waits for the edge core's mutex. Reads of attributes and names are a fifth of the requests' time,
 and writes, write-opens and closes nearly half. With 50 clients one filer serves 2,800 operations a second, probably because of [that mutex](mutex-handover.md).
