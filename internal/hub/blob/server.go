@@ -26,7 +26,7 @@ import (
 const (
 	// maxMessageBytes bounds an encoded ChunkList: a full pack and the metadata of its chunks.
 	maxMessageBytes = chunk.MaxPackSize + 1<<20
-	frameBytes      = 32 << 10
+	frameBytes      = 64 << 10
 
 	heartbeatInterval = 500 * time.Millisecond
 	// A stream fails when the store has completed no request of any stream for storeStallTimeout. One request that

@@ -107,9 +107,12 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 }
 
-// EstimateLink does not block. It must not be called by a packstore.PriorityFunc.
+// EstimateLink does not block.
 func (c *Client) EstimateLink() packstore.LinkEstimate {
-	return packstore.LinkEstimate{UploadRate: c.uploads.getCapacity(), DownloadRate: c.downloads.getCapacity(), RoundTrip: c.downloads.getRoundTrip()}
+	return packstore.LinkEstimate{
+		UploadRate: float64(c.uploads.publishedCapacity.Load()), DownloadRate: float64(c.downloads.publishedCapacity.Load()),
+		RoundTrip: time.Duration(c.downloads.publishedRoundTrip.Load()),
+	}
 }
 
 // transfer is the direction-specific part of a call.

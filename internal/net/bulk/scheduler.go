@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"leasefs/internal/core/packstore"
@@ -35,6 +36,8 @@ const (
 type scheduler struct {
 	startTime  time.Time // the origin of all times
 	isDownlink bool
+	// The pacer's values as of the last probe, for callers that must not wait for the mutex.
+	publishedCapacity, publishedRoundTrip atomic.Int64
 
 	mutex      sync.Mutex // guards the fields below and the counters of every flow
 	flows      []*flow    // oldest first
@@ -52,6 +55,7 @@ func newScheduler(startTime time.Time) *scheduler {
 	s := &scheduler{startTime: startTime, pacer: newPacer()}
 	s.timer = time.AfterFunc(math.MaxInt64, func() { s.update(func() {}) })
 	s.timer.Stop()
+	s.publishEstimateLocked()
 	return s
 }
 
@@ -67,10 +71,9 @@ func (s *scheduler) getCapacity() float64 {
 	return s.pacer.capacity
 }
 
-func (s *scheduler) getRoundTrip() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.pacer.roundTrip
+func (s *scheduler) publishEstimateLocked() {
+	s.publishedCapacity.Store(int64(s.pacer.capacity))
+	s.publishedRoundTrip.Store(int64(s.pacer.roundTrip))
 }
 
 func (s *scheduler) resetDelays() { s.update(s.pacer.resetDelays) }
@@ -83,6 +86,7 @@ func (s *scheduler) updateRate() (grantedBytes int64) {
 		s.usage.time = time.Since(s.startTime)
 		s.pacer.update(s.usage)
 		s.throttle.update(s.pacer, s.usage.time)
+		s.publishEstimateLocked()
 		s.usage.isWindowLimited = false
 		grantedBytes = s.usage.grantedBytes
 	})

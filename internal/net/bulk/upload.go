@@ -13,7 +13,7 @@ import (
 )
 
 // frameBytes bounds an upload frame. The hub acknowledges each frame.
-const frameBytes = 32 << 10
+const frameBytes = 64 << 10
 
 // PutPack implements packstore.Client. A failed attempt restarts the pack, because another hub node
 // has none of its frames.

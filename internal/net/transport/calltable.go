@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
-	"leasefs/internal/net/wire"
+	"leasefs/internal/core/bufferpool"
 )
 
 // callTable matches the responses on one connection to its calls in progress. The zero value is empty.
@@ -44,7 +44,8 @@ func (t *callTable) runCall(ctx context.Context, response proto.Message, send fu
 	if err != nil {
 		return err
 	}
-	return wire.Unmarshal(call.payload, response)
+	defer bufferpool.Put(call.payload)
+	return unmarshalResponse(call.payload, response)
 }
 
 func (t *callTable) addCall(call *pendingCall) (id uint64, err error) {

@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
+	"leasefs/internal/core/chunk"
 	"leasefs/internal/net/wire"
 )
 
@@ -45,4 +46,14 @@ func unmarshalFrame(data mem.BufferSlice, message proto.Message) (frame []byte, 
 	data.CopyTo(buffer)
 	frame, err = wire.UnmarshalBorrowing(buffer, message, message.ProtoReflect().Descriptor().Fields().ByName("frame").Number())
 	return append(buffer[:0], frame...), err
+}
+
+// unmarshalResponse puts the chunks from the partner's cache in buffers of package bufferpool.
+func unmarshalResponse(encoded []byte, message proto.Message) (err error) {
+	response, _ := message.(*api.SegmentResponse)
+	if response == nil {
+		return wire.Unmarshal(encoded, message)
+	}
+	response.Chunks, err = wire.UnmarshalPooling(encoded, response, response.ProtoReflect().Descriptor().Fields().ByName("chunks").Number(), chunk.MaxPackChunkCount)
+	return err
 }

@@ -8,9 +8,12 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
+
+	"leasefs/internal/core/bufferpool"
 )
 
 // Within gRPC a call passes through four goroutines on each side, which on a LAN takes longer than the network.
@@ -39,7 +42,7 @@ type frame struct {
 	callID uint64
 	code   codes.Code
 	method string
-	body   []byte
+	body   []byte // that of readFrame is a buffer of package bufferpool, like the result of encode
 	// attachment is not part of the result of encode. That of readFrame is in one of attachmentBuffers.
 	attachment []byte
 }
@@ -47,7 +50,7 @@ type frame struct {
 // encode returns the frame with message, which may be nil, appended to its body.
 func (f frame) encode(message proto.Message) ([]byte, error) {
 	bodyBytes := len(f.body) + proto.Size(message)
-	encoded := make([]byte, 0, frameHeaderBytes+len(f.method)+bodyBytes)
+	encoded := bufferpool.Get(frameHeaderBytes + len(f.method) + bodyBytes)[:0]
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, uint32(bodyBytes)), f.callID)
 	encoded = binary.BigEndian.AppendUint32(append(encoded, byte(f.code), byte(len(f.method))), uint32(len(f.attachment)))
 	encoded = append(append(encoded, f.method...), f.body...)
@@ -67,14 +70,17 @@ func readFrame(reader io.Reader, maxBodyBytes int) (frame, error) {
 	if attachmentBytes > maxAttachmentBytes {
 		return frame{}, fmt.Errorf("an attachment of %d bytes exceeds the limit of %d", attachmentBytes, maxAttachmentBytes)
 	}
-	rest := make([]byte, methodBytes+bodyBytes)
-	_, err := io.ReadFull(reader, rest)
+	method, body := make([]byte, methodBytes), bufferpool.Get(bodyBytes)
+	_, err := io.ReadFull(reader, method)
+	if err == nil {
+		_, err = io.ReadFull(reader, body)
+	}
 	var attachment []byte
 	if err == nil && attachmentBytes > 0 {
 		attachment = attachmentBuffers.Get().(*attachmentBuffer)[:attachmentBytes]
 		_, err = io.ReadFull(reader, attachment)
 	}
-	return frame{binary.BigEndian.Uint64(header[4:]), codes.Code(header[12]), string(rest[:methodBytes]), rest[methodBytes:], attachment}, err
+	return frame{binary.BigEndian.Uint64(header[4:]), codes.Code(header[12]), string(method), body, attachment}, err
 }
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
@@ -93,6 +99,38 @@ func (c *gatheringConn) Write(data []byte) (int, error) {
 		return c.buffer.Write(data)
 	}
 	return c.Conn.Write(data)
+}
+
+// recordBytes is the most that TLS puts in one record.
+const recordBytes = 16 << 10
+
+// gatheredConn is a TLS connection above socket that makes one system call for each write.
+type gatheredConn struct {
+	net.Conn
+	socket      *gatheringConn
+	mirrored    *mirroredConn // beneath socket; it copies only writes of one record
+	isGathering atomic.Bool
+}
+
+// Write must not be called concurrently with itself.
+func (c *gatheredConn) Write(data []byte) (int, error) {
+	if len(data) <= recordBytes || c.mirrored.hasMirrors() {
+		return c.Conn.Write(data)
+	}
+	c.isGathering.Store(true)
+	defer c.isGathering.Store(false)
+	if err := c.socket.writeFrame(c.Conn, data, nil); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// Close interrupts a write in progress, as that of TLS does.
+func (c *gatheredConn) Close() error {
+	if c.isGathering.Load() {
+		return c.socket.Close()
+	}
+	return c.Conn.Close()
 }
 
 // writeFrame sends encoded and attachment through tlsConn, which wraps c. The caller serializes the calls.

@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -50,7 +51,7 @@ func (d *directClient) invoke(ctx context.Context, method string, request, respo
 	})
 }
 
-// sendFrame returns when ctx ends at the latest. A frame that is sent only in part closes the connection.
+// sendFrame takes ownership of encoded. It returns when ctx ends at the latest. A frame that is sent only in part closes the connection.
 func (d *directClient) sendFrame(ctx context.Context, encoded, attachment []byte) {
 	select {
 	case d.writeSlot <- struct{}{}:
@@ -65,6 +66,7 @@ func (d *directClient) sendFrame(ctx context.Context, encoded, attachment []byte
 		if d.socket.writeFrame(d.tlsConn, encoded, attachment) != nil {
 			d.socket.Close()
 		}
+		bufferpool.Put(encoded)
 		<-d.writeSlot
 	}
 	if len(encoded)+len(attachment) > maxInlineFrameBytes {

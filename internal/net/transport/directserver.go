@@ -10,6 +10,9 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 )
 
 // directConns tracks the direct connections of a Server, which gRPC does not know. The zero value is empty.
@@ -66,6 +69,7 @@ func (s *Server) serveDirectCalls(tlsConn net.Conn, socket *gatheringConn, calle
 		}
 		handlers.Go(func() error {
 			encoded := s.answerFrame(ctx, request)
+			defer bufferpool.Put(encoded)
 			writeSlot <- struct{}{}
 			defer func() { <-writeSlot }()
 			return socket.writeFrame(tlsConn, encoded, nil)
@@ -79,11 +83,16 @@ func (s *Server) answerFrame(ctx context.Context, request frame) (encoded []byte
 	if request.callID != probeCallID {
 		response, err = s.serveCall(ctx, request.method, request.body, request.attachment)
 	}
-	if request.attachment != nil {
+	if bufferpool.Put(request.body); request.attachment != nil {
 		attachmentBuffers.Put((*attachmentBuffer)(request.attachment[:maxAttachmentBytes]))
 	}
 	if err == nil {
 		encoded, err = frame{callID: request.callID}.encode(response)
+	}
+	if served, isSegmentResponse := response.(*api.SegmentResponse); isSegmentResponse {
+		for _, data := range served.GetChunks() {
+			bufferpool.Put(data)
+		}
 	}
 	if failure := status.Convert(err); err != nil {
 		encoded, _ = frame{callID: request.callID, code: failure.Code(), body: []byte(failure.Message())}.encode(nil) // fails only for a message

@@ -61,6 +61,12 @@ func (c *mirroredConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+func (c *mirroredConn) hasMirrors() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.mirrorQueues) > 0
+}
+
 func (c *mirroredConn) queueCopies(data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -64,7 +64,7 @@ func (p *Partner) CallSegment(ctx context.Context, request *api.SegmentRequest) 
 	return p.segments.CallSegment(ctx, request)
 }
 
-// SegmentHandler serves Partner.CallSegment.
+// SegmentHandler serves Partner.CallSegment. The Chunks of its response then belong to the Server.
 type SegmentHandler func(context.Context, *api.SegmentRequest) (*api.SegmentResponse, error)
 
 // ServePartner serves the calls of partner's Partner, and of no other node.

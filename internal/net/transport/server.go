@@ -61,6 +61,7 @@ func NewServer(nodeCredentials *pki.Credentials, peerPatterns ...pki.Identity) *
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.InitialWindowSize(windowBytes),
 		grpc.InitialConnWindowSize(windowBytes),
+		grpc.WriteBufferSize(grpcWriteBytes),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: abandonedTimeout, Timeout: abandonedTimeout}),
 		grpc.WaitForHandlers(true),
@@ -210,7 +211,7 @@ func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credenti
 		c.server.direct.startServing(socket, func() { c.server.serveDirectCalls(conn, gathering, client) })
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	return conn, client, err
+	return &gatheredConn{Conn: conn, socket: gathering, mirrored: mirrored}, client, err
 }
 
 type livenessService struct {

@@ -24,6 +24,8 @@ const (
 	MaxMessageBytes = 96 << 20
 	// windowBytes is the HTTP/2 flow-control window. It covers 1 Gbit/s at a round trip of 500 ms.
 	windowBytes = 64 << 20
+	// grpcWriteBytes holds a frame of a bulk transfer. The connections share these buffers.
+	grpcWriteBytes = 128 << 10
 	// maxUnsentBytes keeps the queue in gRPC, which interleaves calls, instead of in the kernel.
 	maxUnsentBytes = 128 << 10
 )

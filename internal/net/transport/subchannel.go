@@ -186,11 +186,12 @@ func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeC
 			if isTaken.Swap(true) {
 				return nil, errors.New("the connection has ended")
 			}
-			return tlsConn, nil
+			return &gatheredConn{Conn: tlsConn, socket: gathering, mirrored: s.mirrored}, nil
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // tlsConn is already encrypted
 		grpc.WithInitialWindowSize(windowBytes),
 		grpc.WithInitialConnWindowSize(windowBytes),
+		grpc.WithWriteBufferSize(grpcWriteBytes),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),

@@ -68,3 +68,24 @@ func MarshalChunks(chunks []*api.EncodedChunk) ([]byte, error) {
 	list := &api.ChunkList{Chunks: chunks}
 	return proto.MarshalOptions{}.MarshalAppend(bufferpool.Get(proto.Size(list))[:0], list)
 }
+
+// UnmarshalPooling is Unmarshal, except that it does not set the repeated bytes field with number, and returns its values
+// in buffers of package bufferpool.
+func UnmarshalPooling(encoded []byte, message proto.Message, number protowire.Number, maxCount int) (values [][]byte, err error) {
+	var otherFields []byte
+	for len(encoded) > 0 {
+		value, fieldLength, err := consumeBytesField(encoded, number)
+		switch {
+		case err != nil:
+			return nil, err
+		case value != nil && len(values) < maxCount:
+			values = append(values, bufferpool.Clone(value))
+		case value != nil:
+			return nil, fmt.Errorf("field %d of %T has more than %d values", number, message, maxCount)
+		default:
+			otherFields = append(otherFields, encoded[:fieldLength]...)
+		}
+		encoded = encoded[fieldLength:]
+	}
+	return values, Unmarshal(otherFields, message)
+}

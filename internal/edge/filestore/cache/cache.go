@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 )
 
@@ -150,10 +151,15 @@ func (c *Cache) GetRef(prefix uint64, reader Reader) *api.ChunkRef {
 // Buffer is large enough for any record.
 type Buffer = [maxHeaderSize + chunk.MaxSize]byte
 
-// Get is GetRef that also returns the chunk's bytes, in buffer unless that is nil.
+// Get is GetRef that also returns the chunk's bytes, in buffer, or in one of package bufferpool if that is nil.
 func (c *Cache) Get(prefix uint64, reader Reader, buffer *Buffer) (*api.ChunkRef, []byte) {
 	if buffer == nil {
-		return c.read(prefix, reader, nil, true)
+		record := bufferpool.Get(len(Buffer{}))
+		defer bufferpool.Put(record)
+		if ref, data := c.read(prefix, reader, record, true); ref != nil {
+			return ref, bufferpool.Clone(data)
+		}
+		return nil, nil
 	}
 	return c.read(prefix, reader, buffer[:], true)
 }

@@ -233,9 +233,6 @@ func (c *Cache) readSlab(id uint32, buffer []byte, offset int64) error {
 }
 
 func (c *Cache) readRecord(found location, buffer []byte, needsData bool) (*api.ChunkRef, []byte, error) {
-	if buffer == nil {
-		buffer = make([]byte, found.size)
-	}
 	buffer = buffer[:min(len(buffer), int(found.size))]
 	if err := c.readSlab(found.slab, buffer, int64(found.offset)); err != nil {
 		return nil, nil, err

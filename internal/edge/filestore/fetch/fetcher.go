@@ -359,6 +359,7 @@ func (f *Fetcher) decode(request *api.ChunkRequest, encoded *api.EncodedChunk) (
 	if encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_DELTA {
 		for _, base := range request.Bases {
 			baseData = append(baseData, f.GetLocal(base, cache.NoReader, nil))
+			defer bufferpool.Put(baseData[len(baseData)-1])
 		}
 	}
 	return chunk.Decode(encoded, baseData)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
@@ -110,6 +111,7 @@ func (w *Warmer) copyChunks(refs []*api.ChunkRef) (hasCopied bool) {
 	for index, data := range w.config.Fetcher.ReadFromPartner(refs) {
 		if data != nil {
 			w.config.Fetcher.PutLocal(refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
+			bufferpool.Put(data)
 			hasCopied = true
 		}
 	}
@@ -141,6 +143,7 @@ func (w *Warmer) copyByPrefix(prefixes []uint64) (shouldContinue bool) {
 			if hash := sha256.Sum256(data); len(data) <= chunk.MaxSize && slices.Equal(hash[:], response.Refs[index].GetHash()) {
 				w.config.Fetcher.PutLocal(response.Refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
 			}
+			bufferpool.Put(data)
 		}
 		if prefixes = prefixes[count:]; !w.config.Tasks.Sleep(warmPauseFactor * time.Since(startTime)) {
 			return false
