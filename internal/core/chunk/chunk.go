@@ -50,7 +50,7 @@ func newDecoder(options ...zstd.DOption) *zstd.Decoder {
 		zstd.WithDecoderMaxMemory(deltaWindowSize), zstd.WithDecodeAllCapLimit(true))...))
 }
 
-// Encode compresses a copy of data, whose SHA-256 is hash. Incompressible data stays raw.
+// Encode compresses a copy of data, whose SHA-256 is hash. Incompressible data stays raw. Data is a buffer of package bufferpool.
 func Encode(hash Hash, data []byte) *api.EncodedChunk {
 	encoded := &api.EncodedChunk{Hash: hash[:], Length: uint32(len(data))}
 	compressed := plainEncoders.compress(bufferpool.Get(len(data) + 32)[:0], data)
@@ -58,7 +58,7 @@ func Encode(hash Hash, data []byte) *api.EncodedChunk {
 	if len(compressed) < len(data)-len(data)/32 {
 		encoded.Encoding, data = api.ChunkEncoding_CHUNK_ENCODING_ZSTD, compressed
 	}
-	encoded.Data = bytes.Clone(data)
+	encoded.Data = bufferpool.Clone(data)
 	return encoded
 }
 
@@ -78,6 +78,7 @@ func EncodeDelta(hash Hash, data []byte, bases []*api.ChunkRef, baseData [][]byt
 	if len(delta)+len(bases)*maxRefSize > len(full.Data)-len(full.Data)/16 {
 		return full
 	}
+	bufferpool.Put(full.Data)
 	full.Encoding, full.Data, full.Bases = api.ChunkEncoding_CHUNK_ENCODING_DELTA, delta, bases
 	return full
 }

@@ -83,7 +83,7 @@ func RunSendHook(ctx context.Context) {
 // Client reaches the blob service. It is safe for concurrent use.
 type Client interface {
 	// PutPack returns once chunks are verified and durable under packID. The hub expands deltas.
-	// The caller never uses one packID for different chunks, so a repeated call is harmless.
+	// The caller never uses one packID for different chunks, so a repeated call is harmless. It does not use chunks after it returns.
 	PutPack(ctx context.Context, packID string, chunks []*api.EncodedChunk, getPriority PriorityFunc) error
 	// ReadChunks calls deliver once for each request as its chunk arrives, in any order, never concurrently
 	// and never after returning. The requests, at most chunk.MaxPackChunkCount, may name several packs. The first

@@ -28,7 +28,7 @@ const (
 	indexSuffix = ".index1"
 
 	maxSlabRecordCount = 64 << 10
-	writebackSize      = 2 << 20
+	writebackSize      = 1 << 20
 	fixedHeaderSize    = 10
 	maxHeaderSize      = 256
 	entrySize          = 16 + 4*chunk.FeatureCount
@@ -69,13 +69,13 @@ func (q *queue) closeActive() {
 	q.dataFile, q.indexFile, q.dataSize, q.recordCount = nil, nil, 0, 0
 }
 
-// startWriteback sends the ranges of writebackSize that the record at offset has completed to the disk, without
-// waiting. Otherwise the kernel writes half a minute's chunks at once, and every fsync of a save waits behind them.
+// startWriteback sends the ranges of writebackSize that the record at offset has completed to the disk, once the earlier ones
+// have arrived there. The fsync of a save therefore waits behind one range at most, also if the disk is slower than the link.
 // A standby also frees the pages that the disk already has, so that its next chunks reuse them.
 func (c *Cache) startWriteback(q *queue, offset uint32) {
 	start, end := offset-offset%writebackSize, q.dataSize-q.dataSize%writebackSize
 	if start < end && q.dataFile.Fd() != vfs.InvalidFd {
-		_ = unix.SyncFileRange(int(q.dataFile.Fd()), int64(start), int64(end-start), unix.SYNC_FILE_RANGE_WRITE) // affects only speed
+		_ = unix.SyncFileRange(int(q.dataFile.Fd()), 0, int64(end), unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // affects only speed
 		if start > 0 && c.config.IsStandby != nil && c.config.IsStandby() {
 			_ = unix.Fadvise(int(q.dataFile.Fd()), 0, int64(start), unix.FADV_DONTNEED) // likewise
 		}

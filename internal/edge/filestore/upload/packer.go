@@ -123,6 +123,7 @@ func (s *submission) addChunk(added *stepChunk) {
 	}
 	if added.encoded == nil {
 		added.encoded = chunk.Encode(added.hash, added.data)
+		added.detachData()
 	}
 	target := s.getTarget()
 	added.ref = &api.ChunkRef{Hash: added.encoded.Hash, Length: uint64(len(added.data)), PackId: target.id}
@@ -224,6 +225,7 @@ func (p *packer) finish(sealed *pack, err error) {
 	p.mutex.Lock()
 	for _, next := range sealed.chunks {
 		delete(p.inFlight, next.hash)
+		next.releaseData()
 	}
 	if sealed.isShared {
 		p.sharedCount--

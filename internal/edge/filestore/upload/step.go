@@ -1,12 +1,12 @@
 package upload
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
 
+	"leasefs/internal/core/bufferpool"
 	"leasefs/api"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/cache"
@@ -180,10 +180,25 @@ func (u *upload) prepare(next *stepChunk) {
 		}
 	}
 	next.encoded = chunk.EncodeDelta(next.hash, next.data, bases, baseData)
-	if next.encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_RAW {
-		next.data = next.encoded.Data
+	for _, data := range baseData {
+		bufferpool.Put(data)
+	}
+	next.detachData()
+}
+
+// detachData follows the encoding of c, and gives it buffers of its own.
+func (c *stepChunk) detachData() {
+	if c.encoded.Encoding == api.ChunkEncoding_CHUNK_ENCODING_RAW {
+		c.data = c.encoded.Data
 	} else {
-		next.data = bytes.Clone(next.data)
+		c.data = bufferpool.Clone(c.data)
+	}
+}
+
+// releaseData follows detachData and the last use of the bytes.
+func (c *stepChunk) releaseData() {
+	if bufferpool.Put(c.data); c.encoded.Encoding != api.ChunkEncoding_CHUNK_ENCODING_RAW {
+		bufferpool.Put(c.encoded.Data)
 	}
 }
 
