@@ -10,8 +10,8 @@ import (
 
 const (
 	probeInterval = 20 * time.Millisecond
-	// Probes continue for probeLinger after the last transfer, to see the queue that it caused.
-	probeLinger = time.Second
+	// Probes continue for probeLinger after the last transfer, so that the next one finds the base delay known.
+	probeLinger, lingerInterval = time.Second, 100 * time.Millisecond
 )
 
 // notify sets a signal of capacity 1 without blocking.
@@ -72,9 +72,14 @@ func (c *Client) probeUntilIdle(blob api.BlobClient) error {
 		if err := sleep(ctx, probeInterval); err != nil {
 			return err
 		}
-		if !c.isIdle() {
-			busyTime = time.Since(c.startTime)
+		if c.isIdle() {
+			select {
+			case <-c.startSignal:
+			case <-time.After(lingerInterval - probeInterval):
+				continue
+			}
 		}
+		busyTime = time.Since(c.startTime)
 	}
 	return nil
 }
