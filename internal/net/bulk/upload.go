@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/packstore"
@@ -21,45 +23,49 @@ func (c *Client) PutPack(ctx context.Context, packID string, chunks []*api.Encod
 	if len(chunks) == 0 {
 		return fmt.Errorf("upload pack %s: it has no chunks", packID)
 	}
-	message, err := wire.MarshalChunks(chunks)
-	defer bufferpool.Put(message)
-	if err == nil {
-		err = c.runTransfer(ctx, c.uploads.addFlow(getPriority), &upload{packID: packID, message: message, onSent: func() { packstore.RunSendHook(ctx) }})
-	}
-	if err != nil {
+	pack := &upload{packID: packID, chunks: chunks, size: proto.Size(&api.ChunkList{Chunks: chunks}), onSent: func() { packstore.RunSendHook(ctx) }}
+	if err := c.runTransfer(ctx, c.uploads.addFlow(getPriority), pack); err != nil {
 		return fmt.Errorf("upload pack %s: %w", packID, err)
 	}
 	return nil
 }
 
 type upload struct {
-	packID  string
-	message []byte // an encoded ChunkList
-	onSent  func()
+	packID string
+	chunks []*api.EncodedChunk
+	size   int // of their ChunkList
+	onSent func()
 }
 
-func (u *upload) getSize() int { return len(u.message) }
+func (u *upload) getSize() int { return u.size }
 
 func (u *upload) runAttempt(a *attempt) error {
+	message, err := wire.MarshalChunks(u.chunks) // only while the pack is being sent
+	if err != nil {
+		return permanentError{err}
+	}
+	defer func() { bufferpool.Put(message) }()
 	sentBytes := 0
-	err := runStream(a, a.connection.blob.PutPack,
+	err = runStream(a, a.connection.blob.PutPack,
 		func(stream api.Blob_PutPackClient, grantedBytes int) error {
-			for grantedBytes = min(grantedBytes, len(u.message)); sentBytes < grantedBytes; {
-				request := &api.PutPackRequest{Frame: u.message[sentBytes:min(grantedBytes, sentBytes+frameBytes)], IsAwaited: a.flow.isAwaited()}
+			for grantedBytes = min(grantedBytes, u.size); sentBytes < grantedBytes; {
+				request := &api.PutPackRequest{Frame: message[sentBytes:min(grantedBytes, sentBytes+frameBytes)], IsAwaited: a.flow.isAwaited()}
 				if sentBytes == 0 {
-					request.FormatVersion, request.PackId, request.TotalBytes = api.FormatVersion, u.packID, uint32(len(u.message))
+					request.FormatVersion, request.PackId, request.TotalBytes = api.FormatVersion, u.packID, uint32(u.size)
 				}
 				if err := stream.Send(request); err != nil {
 					return err
 				}
-				if sentBytes += len(request.Frame); sentBytes == len(u.message) {
+				if sentBytes += len(request.Frame); sentBytes == u.size {
+					bufferpool.Put(message)
+					message = nil
 					u.onSent()
 				}
 			}
 			return nil
 		},
 		func(response *api.PutPackResponse) error {
-			a.flow.recordProgress(int(response.ReceivedBytes), len(u.message))
+			a.flow.recordProgress(int(response.ReceivedBytes), u.size)
 			return nil
 		})
 	if errors.Is(err, io.EOF) {

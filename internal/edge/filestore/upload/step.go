@@ -1,13 +1,14 @@
 package upload
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
 
-	"leasefs/internal/core/bufferpool"
 	"leasefs/api"
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/checkpoint"
