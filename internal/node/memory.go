@@ -6,6 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/freelist"
 )
@@ -22,11 +23,13 @@ func (p *process) releaseMemoryWhenIdle(evictCaches func()) {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var checkedBytes, releasedBytes uint64
 	p.runPeriodically(memoryCheckInterval, memoryCheckInterval, func() {
+		bufferpool.Trim()
 		metrics.Read(sample)
 		allocatedBytes := sample[0].Value.Uint64()
 		if allocatedBytes-checkedBytes < busyAllocationBytes && allocatedBytes-releasedBytes >= busyAllocationBytes {
 			evictCaches()
 			freelist.ReleaseAll()
+			bufferpool.Trim() // a second call drops all
 			chunk.ReleaseEncoders()
 			runtime.GC() // a sync.Pool is emptied by its second collection
 			debug.FreeOSMemory()

@@ -9,18 +9,40 @@ import (
 )
 
 const (
-	minBytes, maxBytes = 4 << 10, 32 << 20
+	minBytes, maxBytes = 4 << 10, 8 << 20
+	maxFreeBytes       = 256 << 20
 	// Each doubling has 1<<stepBits size classes, so a buffer is at most a quarter longer than requested.
 	stepBits = 2
 )
 
-var pools [bits.UintSize << stepBits]sync.Pool
+// pool has the free buffers. A sync.Pool would keep those of a burst for minutes, because few collections happen without garbage.
+var pool struct {
+	sync.Mutex
+	classes   [(bits.UintSize / 2) << stepBits]sizeClass
+	byteCount int
+}
+
+type sizeClass struct {
+	buffers     [][]byte
+	byteCount   int
+	unusedCount int // the fewest buffers since the last Trim
+}
 
 // selectClass returns the smallest size class with at least length bytes.
-func selectClass(length int) (pool *sync.Pool, capacity int) {
+func selectClass(length int) (class *sizeClass, capacity int) {
 	shift := bits.Len(uint(length-1)) - 1 - stepBits
 	steps := (length - 1) >> shift
-	return &pools[(shift-1)<<stepBits+steps], (steps + 1) << shift
+	return &pool.classes[(shift-1)<<stepBits+steps], (steps + 1) << shift
+}
+
+// popLocked returns nil if the class is empty.
+func (c *sizeClass) popLocked() (buffer []byte) {
+	if last := len(c.buffers) - 1; last >= 0 {
+		buffer, c.buffers[last], c.buffers = c.buffers[last], nil, c.buffers[:last]
+		c.byteCount, pool.byteCount = c.byteCount-cap(buffer), pool.byteCount-cap(buffer)
+		c.unusedCount = min(c.unusedCount, last)
+	}
+	return buffer
 }
 
 // Get returns a buffer of length bytes with undefined contents.
@@ -28,11 +50,13 @@ func Get(length int) []byte {
 	if length < minBytes || length > maxBytes {
 		return make([]byte, length)
 	}
-	pool, capacity := selectClass(length)
-	if buffer, isReused := pool.Get().(*[]byte); isReused {
-		return (*buffer)[:length]
+	class, capacity := selectClass(length)
+	pool.Lock()
+	buffer := class.popLocked()
+	if pool.Unlock(); buffer == nil {
+		return make([]byte, length, capacity)
 	}
-	return make([]byte, length, capacity)
+	return buffer[:length]
 }
 
 // Clone returns a copy of data in a buffer from Get.
@@ -47,11 +71,37 @@ func Put(buffer []byte) {
 	if cap(buffer) < minBytes || cap(buffer) > maxBytes {
 		return
 	}
-	if pool, capacity := selectClass(cap(buffer)); capacity == cap(buffer) {
-		if overwritesBuffers {
-			clear(buffer[:capacity])
+	class, capacity := selectClass(cap(buffer))
+	if capacity != cap(buffer) {
+		return
+	}
+	if overwritesBuffers {
+		clear(buffer[:capacity])
+	}
+	pool.Lock()
+	defer pool.Unlock()
+	class.buffers, class.byteCount, pool.byteCount = append(class.buffers, buffer), class.byteCount+capacity, pool.byteCount+capacity
+	for pool.byteCount > maxFreeBytes {
+		largest := class
+		for index := range pool.classes {
+			if pool.classes[index].byteCount > largest.byteCount {
+				largest = &pool.classes[index]
+			}
 		}
-		pool.Put(new(buffer))
+		largest.popLocked()
+	}
+}
+
+// Trim drops as many free buffers as have not been needed since the last call.
+func Trim() {
+	pool.Lock()
+	defer pool.Unlock()
+	for index := range pool.classes {
+		class := &pool.classes[index]
+		for range class.unusedCount {
+			class.popLocked()
+		}
+		class.unusedCount = len(class.buffers)
 	}
 }
 
