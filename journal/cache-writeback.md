@@ -56,3 +56,15 @@ The comparison was not repeated with 40 offices.
 | Save | 269, 385, 429 | 327, 432, 784 |
 
 [Large saves](large-saves.md) continues this.
+
+## A disk that is slower than the link
+
+Starting the writeback does not bound the disk's queue. A filer on a loop device that was throttled to 25 MB/s read an uncached file of 400 MB at 1 Gbit/s, while a program saved 50 kB five times a second.
+The cache now waits for its earlier ranges before it starts the next, and a range is 1 MiB. One run each:
+
+| | Slowest save | Saves in 17 s | The read |
+|---|---|---|---|
+| Without the wait | 16.3 s | 4 | 10.7 s |
+| With it | 0.29 s | 53, with a median of 103 ms | 16.1 s |
+
+The read now has the rate of the disk, beyond the 256 chunks that wait in memory. Waiting only while somebody saves would keep it faster, but the first save would find the whole queue.
