@@ -47,7 +47,7 @@ func (b *Bulk) Run(ctx context.Context, e *bench.Environment) error {
 	writer, reader, documents := c.Offices[0], c.Offices[1], e.NewDocuments("bulk/%d/%d.dwg", b.FileCount, b.FileBytes)
 	if b.WarmUpBytes > 0 {
 		e.AddParameter("warm-up", "%s", bench.FormatBytes(b.WarmUpBytes))
-		warmUp := e.NewDocuments("bulk/%d/warm-up-%d.dwg", 1, b.WarmUpBytes)
+		warmUp := e.NewDocuments("warm-up/%d/%d.dwg", 1, b.WarmUpBytes) // in another project, so that the reader prefetches nothing
 		if err := errors.Join(warmUp[0].Create(writer), c.WaitCommitted(ctx), bench.CacheDocuments(ctx, reader, warmUp)); err != nil {
 			return err
 		}
