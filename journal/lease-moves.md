@@ -46,7 +46,8 @@ Samba's retry after 1 s is [a separate matter](prompt-smb-retries.md).
 | Commit behind the packs | 1.06 | 2.38 | 4.74 |
 | Smaller steps with shortcuts | 1.14 | 2.18 | 4.21, 4.40 |
 
-Only the last row of the second table is a gain above the noise. The remainder is nearly constant, so it matters less as the file grows.
+Only the last row of the second table is a gain above the noise. With all changes, 40 MB beside `--uploads 160MB` went from 8.50 to 7.48 s, against a floor of 6.6 s.
+The remainder is nearly constant, so it matters less as the file grows.
 About 250 ms of it is the saver's recall of the backup's name, and 120 ms its wait for the lease of the file set.
 
 ## What failed
@@ -62,3 +63,10 @@ The mutations `release-overtakes-commit` and `commit-overtakes-packs` remove the
 
 Two attempts were dropped. Carrying a small pack inside the commit would have been a second mechanism beside the awaited packs. Committing the removal of any
 name that the office had made itself without delay gained nothing; only a backup that the same group made is now exempt from that delay.
+
+## What remains
+
+In a peak over SMB, the two slowest of 131 moves took about two of the waiter's round trips more than their ideal. Both were in one office's first 4 s. They were not traced.
+
+Two runs of that peak on a machine whose disk stalled for seconds each had one wrong refusal, at `657f6475` and with these changes. Three runs without stalls had none.
+The suspected cause is a kernel release that arrives more than `MaxHandOffDelay` after its flush, so that the holder still counts the file as open. That is not confirmed.
