@@ -93,7 +93,8 @@ Prompt retries alone gave 832 / 1,257 and 2,901 / 3,984.
 
 ## What remains
 
-- **A synchronization directly after another office's** misses its target. The upload of the other's 15 MB alone takes 2.4 s of the 4.6 s; the rest was not traced.
+- **A synchronization directly after another office's** misses its target. The upload of the other's 15 MB alone takes 2.4 s of the 4.2 s; the rest was not traced.
+- **Without the directory lease**, as in the office that has created the model, each open lists all members. That is slow with thousands. A cached result would have to end with any member's lease.
 - **A contended borrow** waits for the turns of the other three offices, so it takes about three lease moves.
 - **Handles that a failover has lost** keep the lease for a term, unless their user opens that file again.
 - **Share modes of log handles** bind one office. The others would need to know which offices have participants.
