@@ -64,7 +64,9 @@ func (s *Segment) startPendingPush() {
 		write := &api.SegmentWrite{SegmentId: s.id, FirstBlock: first, Blocks: lent[(first-start)*BlockSize:]}
 		response, err := s.store.CallPeer(&api.SegmentRequest{Operation: &api.SegmentRequest_Write{Write: write}})
 		s.updateState(func() {
-			if s.state.pushedCount = max(s.state.pushedCount, end); response.GetBlockCount() < end {
+			if s.state.pushedCount = max(s.state.pushedCount, end); err != nil {
+				s.state.pushedCount = first
+			} else if response.GetBlockCount() < end {
 				s.state.pushedCount = min(response.GetBlockCount(), first)
 			}
 			if err == nil && s.state.isLentDropped { // after a timeout the transport may still read the buffer
