@@ -46,3 +46,23 @@ A factor of 32 would need about 19 used files, by calculation.
 
 ## Measurements
 
+[The benchmarks](../docs/benchmarks.md#bursts) have the present figures. The user is at 250 ms and the holder at 100 ms. These are single runs on a machine with a load average of 30 to 60.
+
+| | Before | Batches alone | With the later changes |
+|---|---|---|---|
+| 200 copies into an existing directory, SMB | 53.5 s | 54.8 s; 2.1 s once recalls no longer kept the creator's lease | 2.9 s |
+| `chmod -R` of a foreign tree, files a second | 2.6 | 350 | 383 |
+| `rm -r` of a foreign tree | 2.4 | 300 | 296 |
+| `rm -r` of an own tree | 35 | 330 | 414 |
+| Two offices that overwrite 50 files each in one imported directory: slower office, hub CPU | 13.3 s, 4.4 s | 4.1 s, 2.3 s | 2.8 s, 2.2 s |
+| The same over SMB, with 0.2 s between files | 23.2 s, 6.8 s | | 23.2 s, 6.9 s |
+
+The trees had 100, 2,000 and 4,000 files, so the last two columns do not isolate the later changes. `morning-peak --offices 8 --opens 400 --duration 30s` made 7,584 grants with and without leases ahead.
+
+## What remains
+
+- **The cost of a call in the office.** Each change waits for the standby's fsync, about 2 ms, so 500 files a second is the limit with every lease in hand. Over SMB it is 4 to 5 ms against 0.7 ms on default Samba.
+- **The hub's CPU time.** Each deletion or change of mode is a commit of its own, which costs the three nodes 3 to 5 ms.
+- **A restore of an overwritten tree** took 61 s instead of 114 s for 250 files. Probably its reads between two directories end each burst. It knows its names, and could ask for them directly.
+- **Slow programs.** One that spends more than 0.3 s on each part makes no burst, and pays a move for each.
+- **A directory of more than 4,096 files that is changed in random order** misses until most of the rest fits in the budget.
