@@ -1,6 +1,6 @@
 # One directory lease covers old and new names
 
-Only a new directory still gets one. Those for bursts were [removed](bugs/outage-locks-unopened-files.md).
+Those for bursts were [removed](bugs/outage-locks-unopened-files.md), and returned in [a narrower form](leases-ahead.md).
 
 ## Problem
 

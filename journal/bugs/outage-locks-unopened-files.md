@@ -13,4 +13,6 @@ so the hub sees the same messages whether or not a file was opened just before t
 **Cost.** Each name whose lease the office lacks takes a round trip, and another if an office must hand it over. At 250 ms, 100 write-opens took 51.6 s instead of 8.6 s (one run each), and copying 200 files into an existing directory
 [54 s instead of 1.1 s](../directory-leases.md#the-gain-by-itself). `rm -r`, `chmod -R` and `restore` slow down alike, and the `rmdir` of an older directory waits for the hub. The bytes of references are still fetched ahead.
 
-**Test.** `outage_locks_unopened_files`, `outage_locks_directory_after_burst`, `TestOutageAfterABurstBlocksNoOtherName`, `TestOutageBlocksNoReferenceThatWasNotOpened`.
+**Since then** leases are [taken ahead again](../leases-ahead.md), with a bound on what a cut locks.
+
+**Test.** `outage_locks_directory_after_burst`, `TestOutageThreeSecondsAfterABurstBlocksNoOtherName`, `TestOutageDuringABurstLocksABoundedNumberOfFiles`, `TestOutageBlocksNoReferenceThatWasNotOpened`.
