@@ -79,7 +79,7 @@ func TestWriterWithoutAStandbyWaitsForTheLinkUnlessItIsDown(t *testing.T) {
 		m, data := newMachine(t, hub, 0), generateBytes(1, 24<<20)
 		hub.delay()
 		stageBytes(t, m, data)
-		require.Greater(t, hub.bytesUp.Load(), int64(len(data)-maxUnprovenBacklogBytes-2<<20))
+		require.Greater(t, hub.bytesUp.Load(), int64(len(data)-18<<20))
 
 		hub.intercept(func(context.Context, packstore.PriorityFunc) error {
 			time.Sleep(4 * time.Second)
@@ -87,7 +87,7 @@ func TestWriterWithoutAStandbyWaitsForTheLinkUnlessItIsDown(t *testing.T) {
 		})
 		startTime := time.Now()
 		stageBytes(t, m, generateBytes(2, len(data)))
-		require.Less(t, time.Since(startTime), maxPassFailureCount*4*time.Second+time.Second)
+		require.Less(t, time.Since(startTime), 9*time.Second, "the writer waits for at most two failed uploads")
 	})
 }
 

@@ -215,6 +215,31 @@ func TestWriteThatTheDiskRejectsChangesNothing(t *testing.T) {
 	requireDraft(t, primary, draft, data)
 }
 
+// The standby may have received the blocks of the rejected write.
+func TestWriteThatOnlyThePrimaryRejectsChangesNothingOnTheStandby(t *testing.T) {
+	t.Parallel()
+	primary, standby := newPair(t, newFakeHub())
+	data, target := generateBytes(1, 2<<20), primary.Open(nil)
+	defer target.Close()
+	writeAt(t, target, data[:10_000], 0)
+	primary.disk.rejectsWrites.Store(true)
+	_, err := target.WriteAt(generateBytes(2, 1<<20), 0)
+	require.ErrorIs(t, err, content.ErrNoSpace)
+
+	primary.disk.rejectsWrites.Store(false)
+	var drafts []*api.Draft
+	for _, end := range []int{10_000, len(data)} {
+		writeAt(t, target, data[10_000:end], 10_000)
+		draft := target.Snapshot()
+		require.NoError(t, primary.Sync(draft))
+		require.NoError(t, primary.Replicate(draft))
+		drafts = append(drafts, draft)
+	}
+	standby.crash(t, 0, drafts...)
+	requireDraft(t, standby, drafts[0], data[:10_000])
+	requireDraft(t, standby, drafts[1], data)
+}
+
 func TestRandomWritesKeepDraftsAndSegmentsSmall(t *testing.T) {
 	t.Parallel()
 	const size, pageSize, writeCount = 4 << 20, 4096, 20_000

@@ -144,6 +144,43 @@ func TestOutageDuringABurstLocksABoundedNumberOfFiles(t *testing.T) {
 	})
 }
 
+func TestOutageDuringABurstLocksNoOtherDirectory(t *testing.T) {
+	t.Parallel()
+	for name, change := range burstSteps {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				parts, other := formatPartsIn(1, 20), "site/d1/other.prt"
+				f.createIdleFiles(append(parts, other)...)
+				for _, path := range parts[:10] {
+					change(f.perth.as(1), path)
+				}
+				f.perth.IsCut = true
+				f.leeds.as(1).editAll(other)
+				f.leeds.as(1).write("site/d1/added.prt", "text")
+			})
+		})
+	}
+}
+
+func TestOutageAfterThreeStepsBlocksNoOtherName(t *testing.T) {
+	t.Parallel()
+	for name, change := range burstSteps {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				parts := formatPartsIn(1, 10)
+				f.createIdleFiles(parts...)
+				for _, path := range parts[:3] {
+					change(f.perth.as(1), path)
+				}
+				f.world.Sleep(leaseMove)
+				f.perth.IsCut = true
+				f.leeds.as(1).editAll(parts[3:]...)
+				f.leeds.as(1).write("site/d0/added.prt", "text")
+			})
+		})
+	}
+}
+
 func TestOutageWhileADirectoryIsFilledLocksOnlyItsNewNames(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
