@@ -251,8 +251,10 @@ func testRevit(t *testing.T, o offices) {
 	for _, file := range closers {
 		require.NoError(t, file.Close())
 	}
-	o.WaitCommitted()
-	for _, path := range []string{log, permissions, model} {
+	for _, path := range []string{permissions, model, log} {
+		if path == log { // its open takes no lease
+			o.WaitCommitted()
+		}
 		text, err := io.ReadAll(o.bob.openWhenFree(path))
 		require.NoError(t, err)
 		require.Equal(t, "a1b1a2b2", string(text), path)
