@@ -157,11 +157,14 @@ func (l *Log) joinSet(record *Record) {
 
 // leaveSets takes group out of the sets in which it has no record any more.
 func (l *Log) leaveSets(group *Group, remaining []*Record) {
+	hasRecord := map[namespace.SetID]bool{} // the group of a shared model has thousands of sets
+	for _, record := range remaining {
+		if id, isMember := record.SetID(); isMember {
+			hasRecord[id] = true
+		}
+	}
 	group.Sets = slices.DeleteFunc(group.Sets, func(id namespace.SetID) bool {
-		if slices.ContainsFunc(remaining, func(record *Record) bool {
-			other, isMember := record.SetID()
-			return isMember && other == id
-		}) {
+		if hasRecord[id] {
 			return false
 		}
 		set := l.sets[id]
