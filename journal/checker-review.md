@@ -389,3 +389,29 @@ An independent, model-run review read these changes and ran the checkers' unit t
 | Audit: an interrupted open in `followsLostEdit`; the recorded creation of a database; the user in the name of a journal's copy | They admit a needless copy, a refusal or a name, and no loss. |
 | Audit: the other changes since 423e7237 | The [earlier verdicts](#changes-since-423e7237) hold. |
 | `TestLinuxClientInterruptedInMidSave` waits for the old version | Stricter. The baseline must be the whole old version, where an empty file could have become an accepted result. |
+
+## Changes from 55846bb0 to 5e8531d6
+
+A model-run review. The model had written none of the changes, and nobody has reviewed its own. No change admits the loss of a flushed save. Tests that only follow a renamed call, or only gain cases, are left out.
+
+| Change | Verdict |
+|---|---|
+| `parallel_smb_writes_survive_failure` | Weaker in one round, as the promise is: unflushed writes may be lost if both filers are killed while they are in flight. The file must still be a flushed state or a contiguous extension. A new round requires all writes after a pause of the clients. |
+| `TestWriteThatTheDiskRejectsChangesNothing` | **Had lost a case.** Both disks now reject, but blocks reach the standby before the primary's disk has taken them. `TestWriteThatOnlyThePrimaryRejectsChangesNothingOnTheStandby` covers that, and passes. |
+| `TestWriterWithoutAStandbyWaitsForTheLinkUnlessItIsDown` | Two failed uploads instead of one is right, because one stall ended the back-pressure. **Both limits followed the product's constants,** and are now numbers. |
+| `TestRandomFaults`; `check_holds.go` in the simulation | Only additions. The second checks takeovers within 4 s by a standby that has not restarted. The first covers the other sequences of crashes. |
+| `TestOutageAfterABurstBlocksNoOtherName` and `outage_locks_unopened_files` are removed, and `outage_locks_directory_after_burst` checks bounds | Leases ahead justify that. **Two bounds had no test:** three quick steps lock nothing, and a cut during a burst of deletions or mode changes locks no other directory. `TestOutageAfterThreeStepsBlocksNoOtherName` and `TestOutageDuringABurstLocksNoOtherDirectory` check them. |
+| `testRevit`, `TestOpenMemberKeepsItsSetFromOtherOffices`, `sharedset_test.go` | A log is shared between offices by default, so its refusal is gone. **`testRevit` waited for the commit before all reads.** It now waits only before that of the log, whose open takes no lease. |
+| `TestShortStallsCauseNoFailover` | Weaker by design: the first stall that must cause no failover is 0.65 s instead of 1.15 s, and later ones are 1.25 s. The limit for a failover is stricter in return. |
+| `TestSaveBeyondOneGroupReachesTheHubWhole` cuts the link at the decision | Right. `TestSaveThatIsOnlyStagedHasNoEffect` covers an earlier cut. |
+| `TestWaiterHearsOfUploadedChunksAtOnceExceptNearTheEnd`, `TestInvalidContinuationsAreRefused` | Their mechanisms are gone. `recalls/progress` and `TestInvalidPartsOfASaveAreRefused` check the replacements. |
+| The fakes' `IsTermConfirmed`, the simulated object store, `runInterrupted`, the two scripts of shared models' copies, the empty `expected_failures.txt` | Stricter |
+| `TestOversizedInputIsRefusedUnderAMemoryCap` | The same input meets an earlier limit. |
+
+### Attempts on the real programs
+
+| Load | Result |
+|---|---|
+| Concurrent writers of 30 MB without a standby, over SMB and the mount, in five orders. The store fails for 3 to 30 s, the hub is paused or killed, the link is cut or slows to 2 Mbit/s, or the standby returns. | Each of 25 acknowledged files is intact. In a store outage of 30 s, an appending writer went on after 13 s, but a random and a backward writer beside it waited for all of it. The cause is not traced. |
+| Bursts of write-opens and `rm -r` over a tree with shapefiles, geodatabases and models, beside another office's edits. The hub is killed, or either office fails over. | 217 saves of files, with no stale read, loss or copy. One creation got `EACCES` during the removal with the hub's restart. The cause is not traced. |
+| A participant creates a shared model with 2,300 members | 120 s, with the filer's mutex held: each save of a member compared all sets of its group with all records. One pass takes that to 30 s, both on a loaded machine. A group's records, and without a lease on `NAME_backup` its listing, are still read for each member. |
