@@ -28,6 +28,11 @@ All windows now follow from the pacer's estimate, and the limiter's own adaptati
 - **The larger pool made a hand-off take 3.3 to 4.5 s instead of 0.95** in `large-uploads`, whose link falls from 1 Gbit/s to 50 Mbit/s while it is idle. The filer sent 54 MB at the old rate.
   The small pool had hidden that the pacer trusts an old estimate. The window now exceeds 16 MiB only by twice the deliveries of the last 1.5 s, and the slowest hand-off takes 0.95 s again.
 
+## What remains
+
+An upload of 2 GB has 81 to 88% of the link, against a target of 90. Its bytes take 16.05 s, and the start loses about 1 s. Making the directories and the file, the last pack and the commit take about 1.6 s,
+and each pass of an early upload ends with an idle round trip. After a warm-up the share was 81 and 83% on a busy machine, where the writer paused. Commits of 50 kB files were limited by the shared CPU.
+
 ## Not built
 
 - Measuring the link with padding when a filer starts, or storing the estimate. Only the first large transfer of a process pays for the start, and TCP has a slow start of its own then.

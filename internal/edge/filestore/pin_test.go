@@ -36,7 +36,10 @@ func TestPinnedFileSurvivesARestartAScanAndAFullDisk(t *testing.T) {
 
 		m.crash(t, 100, pinned)
 		hub.bytesDown.Store(0)
-		uploadBytes(t, m, generateBytes(2, 2*cacheSize))
+		// After an early upload, the final one would download the index chunks of its checkpoint that it has evicted itself.
+		scanned := stageWhileCut(t, hub, m, generateBytes(2, 2*cacheSize))
+		uploadDraft(t, m, scanned)
+		m.Release(scanned)
 		require.LessOrEqual(t, m.disk.sumFileSizes(m.config.Directory+"/cache"), uint64(cacheSize))
 		hub.cut()
 		m.disk.capacity.Store(8 << 20)
