@@ -53,6 +53,18 @@ The last row is slow because a node has one call in flight to each peer.
 
 A filer needs [0.8 to 1.7 s](connection-liveness.md) to leave a frozen node, since it cannot tell that from a lost packet. The other nodes can, and now tell it on every connection. It then drops those to that node that have been silent too.
 
+**The slowest lease move did not get faster.** These are 64 moves that start at the failure, at 100 ms, in two to four runs each.
+
+| | Before | After |
+|---|---|---|
+| Kill, moves over 1 s | About half | Up to a quarter |
+| Kill, the last move | 1.2 to 1.5 s | 1.2 to 1.5 s |
+| Freeze, the median | 1.3 s | 0.8 to 1.05 s |
+| Freeze, the last move | 1.3 to 2.1 s | 0.9 to 1.7 s |
+
+After a freeze, `resume-times` gave 1.3 to 1.5 s before and 1.8 s now, on different machines. Late moves trail the others by 0.8 s.
+I infer that their recall went to a poll through the failed node and is repeated only after 1 s. Repeating it on a new poll is not built.
+
 ## False failovers
 
 Three offices and three hub nodes ran on two cores, with a save every 0.1 s in each office. For 8 s of every 20, 32 busy loops ran on those cores, beside four `dd conv=fsync` on the same disk.
