@@ -590,3 +590,14 @@ No rule for P1 to P5 had a finding in the 34,659 saves of the last two runs, and
 | Two LibreOffice saves failed, and a document was missing during a save of 20 s | 7 | The saves stalled for longer than [a closed file stays locked](../docs/guarantees.md#how-long-a-closed-file-stays-locked). |
 | A closed file was refused for 5 to 7 s | 6, 7 | In run 6 its user was saving other documents in that directory, which stops the idle time. Run 7 was not traced to that detail. |
 | The holder's rename onto its backup was refused after 10 s | 7 | A branch in another office held the backup, and its commit took those 10 s. Which rule then refused is **not traced**. |
+
+## Runs with held writes and leases ahead
+
+The checker is unchanged. Each run was on a loaded machine.
+
+| Code | Saves | Faults | Findings |
+|---|---|---|---|
+| Held writes, pooled buffers and pipelined updates, before they were merged | 5,115 | 22 | None |
+| The first rule for bursts | not counted | 19 | 28 refusals of unopened files during another office's cut. Random editing counted as a burst, and [the rule](leases-ahead.md) is now narrower. |
+| The narrower rule | not counted | not counted | One needless listed copy after an SMB save by rename, not traced |
+| 9abb7945 | 8,525 | 34 | None |

@@ -80,5 +80,7 @@ With `GOMAXPROCS=1` the sections took 214 µs, so moves between cores were never
 
 Pooling the FUSE workers' buffers removed half of the 100 kB that a write-open allocated. Their effect on the rate is within the noise, and so is that of 60 fewer allocations under the mutex.
 
+On a third machine, 55846bb0 and fe91a78e, which has other changes too, gave 3,066, 3,873 and 3,886 write-opens against 4,155, 4,293 and 4,312. Saves did not change: 309, 897 and 1,008 against 914, 932 and 947. The host was busy during the lowest.
+
 **The roofline.** One mutex gives at most 10,000 write-opens a second even with hot caches, and 5,000 as measured. A write-open costs the primary 0.75 ms of CPU time in all, so 20,000 need 15 cores and at least four partitions.
 Partitions by directory are not built: every component has tables for the whole office, and the pair has one more mutex, which takes a seventh of a section's time.
