@@ -70,3 +70,8 @@ A third run, with 4 offices at a load of 220, took 5.3 s, and 1.8 s in the paire
 - Over SMB the small save takes 6.5 RTT, and 30 MB reach 78 to 81% (100 MB: 91%). The marker before the first write costs one RTT. Samba's update of the write time, at a close after a flush, costs another.
   It could be left unawaited, but only a guess tells it from a time that the client has set.
 - Writes of 4 KiB need one local fsync each. They fill the link only below 0.65 ms a write; at a load of 370 they took 3 ms, which is 21%.
+
+## A backlog that forgot scattered writes
+
+`TestWriterWithoutAStandbyKeepsTheLinkBusyAndTheBacklogShort` failed in a quarter of 240 runs, by the order of its goroutines: a close waited up to 9 s instead of at most 7.
+A pass ended at the latest write if that was half of the new bytes. The backlog counts only the last pass, so it lost the writes beyond that offset. A pass now covers every write, and the longest of 183 closes took 5.4 s.

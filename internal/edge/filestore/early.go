@@ -30,10 +30,11 @@ const (
 // earlyUploadState follows the writes to a file, whose bytes are uploaded in passes while the application is
 // still writing. The result is a checkpoint, from which Upload continues. file.mutex guards it.
 type earlyUploadState struct {
-	passEnd      uint64 // where the run of sequential writes was at the start of the last pass, or the start of the run
-	writeEnd     uint64
-	unsentBytes  uint64 // written since the start of the last pass
-	writtenBytes uint64
+	passEnd         uint64 // where the run of sequential writes was at the start of the last pass, or the start of the run
+	writeEnd        uint64
+	highestWriteEnd uint64 // of all runs
+	unsentBytes     uint64 // written since the start of the last pass
+	writtenBytes    uint64
 
 	isRunning    bool // a pass is, and has not let the next one begin
 	hasStarted   bool
@@ -82,7 +83,7 @@ func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 	} else if start > state.writeEnd {
 		state.passEnd += start - state.writeEnd // a gap does not count
 	}
-	state.writeEnd = max(state.writeEnd, end)
+	state.writeEnd, state.highestWriteEnd = max(state.writeEnd, end), max(state.highestWriteEnd, end)
 	state.unsentBytes = min(state.unsentBytes+end-start, f.view.Size)
 	state.writtenBytes += end - start
 	f.startPassIfDueLocked()
@@ -137,7 +138,9 @@ func (f *file) runEarlyUploadPass() {
 		View:      extent.View{Size: f.view.Size, Base: f.view.Base, Extents: f.view.Extents.Clone()},
 		LineageID: f.lineageID, Transfer: &content.Transfer{}, IsSpeculative: !isSolo,
 	}
-	if !isSolo || state.writeEnd-state.passEnd >= state.unsentBytes/2 {
+	if isSolo { // the backlog counts only the last pass, which must therefore cover every write
+		pass.View.Size = min(pass.View.Size, state.highestWriteEnd)
+	} else {
 		pass.View.Size = min(pass.View.Size, state.writeEnd)
 	}
 	overlapsNextPass := isSolo && state.failureCount == 0
