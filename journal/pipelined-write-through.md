@@ -75,3 +75,6 @@ A third run, with 4 offices at a load of 220, took 5.3 s, and 1.8 s in the paire
 
 `TestWriterWithoutAStandbyKeepsTheLinkBusyAndTheBacklogShort` failed in a quarter of 240 runs, by the order of its goroutines: a close waited up to 9 s instead of at most 7.
 A pass ended at the latest write if that was half of the new bytes. The backlog counts only the last pass, so it lost the writes beyond that offset. A pass now covers every write, and the longest of 183 closes took 5.4 s.
+
+Repeated runs showed a second fault, in 15 of 40 with two processors. The retry after a stall began while earlier packs were in flight, shared them, and failed with them. That counted as a link that is down, and ended the back-pressure.
+A retry now waits until every earlier pack has been answered, and 67 runs pass.

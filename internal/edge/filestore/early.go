@@ -38,6 +38,7 @@ type earlyUploadState struct {
 
 	isRunning    bool // a pass is, and has not let the next one begin
 	hasStarted   bool
+	activeCount  int               // of passes with packs in flight
 	failureCount int               // of consecutive passes
 	transfer     *content.Transfer // of the last pass until it ends, which covers all that earlier ones have in flight
 
@@ -91,7 +92,8 @@ func (f *file) advanceEarlyUploadLocked(start, end uint64) {
 
 func (f *file) startPassIfDueLocked() {
 	state := &f.earlyUpload
-	if state.isRunning || f.isClosed || state.unsentBytes < soloUploadThreshold || !state.isDue(f.isSolo()) {
+	awaitsEarlierPass := state.failureCount > 0 && state.activeCount > 0 // a retry would share its packs, and fail with them
+	if state.isRunning || awaitsEarlierPass || f.isClosed || state.unsentBytes < soloUploadThreshold || !state.isDue(f.isSolo()) {
 		return
 	}
 	isFirst := !state.hasStarted
@@ -146,6 +148,7 @@ func (f *file) runEarlyUploadPass() {
 	overlapsNextPass := isSolo && state.failureCount == 0
 	pass.Transfer.RemainingBytes.Store(state.unsentBytes + state.countBytesInFlight())
 	state.passEnd, state.unsentBytes, state.transfer = state.writeEnd, 0, pass.Transfer
+	state.activeCount++
 	truncateCount := f.truncateCount
 	for _, use := range f.uses {
 		use.segment.Retain()
@@ -180,7 +183,7 @@ func (f *file) finishPass(transfer *content.Transfer, err error) (failureCount i
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state := &f.earlyUpload
-	if state.transfer == transfer {
+	if state.activeCount--; state.transfer == transfer {
 		state.transfer, state.unsentBytes = nil, min(state.unsentBytes+transfer.RemainingBytes.Load(), f.view.Size)
 		if state.failureCount++; err == nil {
 			state.failureCount = 0

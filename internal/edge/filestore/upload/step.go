@@ -33,10 +33,10 @@ var (
 
 // step is the part of an upload that waits for some packs.
 type step struct {
-	changedBytes uint64
-	partial      *api.Content // the manifest up to the end of the step, or nil
-	packs        []*packProgress
-	isDurable    bool // guarded by upload.mutex
+	changedBytes         uint64
+	partial              *api.Content // the manifest up to the end of the step, or nil
+	packs                []*packProgress
+	isDurable, hasFailed bool // guarded by upload.mutex
 }
 
 // stepChunk is a reference in the making. After prepare, ref or encoded is set unless the chunk was in flight.
@@ -209,7 +209,7 @@ func (u *upload) finishStep(finished *step, err error) {
 	defer u.mutex.Unlock()
 	defer task.Notify(u.progress)
 	if err != nil {
-		u.err = err
+		u.err, finished.hasFailed = err, true
 		return
 	}
 	finished.isDurable = true

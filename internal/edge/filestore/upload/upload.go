@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -124,6 +125,22 @@ func (u *upload) getError() error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.err
+}
+
+// waitUntilSettled is waitUntilDurable, but after a failure it also waits for the packs that are still in flight.
+// A retry would share those, and with them a second failure of the same cause.
+func (u *upload) waitUntilSettled() error {
+	for {
+		u.mutex.Lock()
+		isPending, err := slices.ContainsFunc(u.unfinished, func(next *step) bool { return !next.isDurable && !next.hasFailed }), u.err
+		u.mutex.Unlock()
+		if !isPending {
+			return err
+		}
+		if err := u.config.Tasks.Wait(u.progress); err != nil {
+			return err
+		}
+	}
 }
 
 func (u *upload) waitUntilDurable() error {

@@ -90,9 +90,10 @@ func (u *Uploader) StartEarly(pass EarlyPass) (waitUntilDurable func() error, er
 		return pass.IsObsolete() || pass.IsSpeculative && u.config.Checkpoints.IsUploading(pass.LineageID)
 	}
 	if _, err := early.submit(); err != nil && !errors.Is(err, errEarlyUploadStopped) {
+		_ = early.waitUntilSettled() // err is the first failure
 		return nil, err
 	}
-	return early.waitUntilDurable, nil
+	return early.waitUntilSettled, nil
 }
 
 // CountSentBytes returns the encoded size of all chunks that the hub has stored.
