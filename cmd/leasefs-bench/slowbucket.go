@@ -29,7 +29,7 @@ func newSlowBucketCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&server.Addr, "listen", "127.0.0.1:9100", "address for the endpoint parameter of --object-store")
-	flags.StringVar(&bucket.TargetURL, "target", "", "http URL of the S3 service")
+	flags.StringSliceVar(&bucket.TargetURLs, "target", nil, "http URL of the S3 service; several share the packs, and the first has all other objects")
 	flags.DurationVar(&bucket.Delay, "delay", 30*time.Millisecond, "added to each request's time to its first byte")
 	flags.Int64Var(&bucket.MaxRequestCount, "max-requests", 0, "answer SlowDown beyond this many concurrent requests; 0 is unlimited")
 	return command
