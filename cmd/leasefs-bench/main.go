@@ -78,6 +78,13 @@ func (r *runner) addCommand(root *cobra.Command, name, description string, scena
 				return err
 			}
 			r.options.Progress = command.ErrOrStderr()
+			r.options.SaveInterimReport = func(interim *report.Report) (err error) {
+				if r.options.MachineListPath != "" {
+					fmt.Fprintln(r.options.Progress, "results before the final check:")
+					err = interim.WriteTable(r.options.Progress)
+				}
+				return errors.Join(err, r.saveReport(name+"-unchecked", interim))
+			}
 			report, err := bench.Run(command.Context(), name, scenario, r.options)
 			printReport := report.WriteTable
 			if r.isJSON {

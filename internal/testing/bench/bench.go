@@ -38,7 +38,9 @@ type Options struct {
 	KeepData         bool
 	Seed             uint64
 	Progress         io.Writer
-	UpFlags          []string // further flags of `leasefs dev up`
+	// SaveInterimReport, if not nil, gets the first machine's report before a long final check.
+	SaveInterimReport func(*report.Report) error
+	UpFlags           []string // further flags of `leasefs dev up`
 	// UsesSMB makes each user open and save files through an SMB connection. Trees are still seeded through the mounts.
 	UsesSMB bool
 

@@ -87,13 +87,18 @@ func (e *Environment) StartCluster(ctx context.Context, rtts []time.Duration, up
 	}) {
 		initialRTT = slices.Max(rtts)
 	}
-	err := c.RunDev(ctx, append([]string{
-		"up", "--detach", "--offices", strconv.Itoa(len(rtts)), "--rtt", initialRTT.String(), "--link-rate", FormatRate(SetupBitsPerSecond),
-	}, upFlags...)...)
+	err := e.measureMachinePhase("start", func() error {
+		err := c.RunDev(ctx, append([]string{
+			"up", "--detach", "--offices", strconv.Itoa(len(rtts)), "--rtt", initialRTT.String(), "--link-rate", FormatRate(SetupBitsPerSecond),
+		}, upFlags...)...)
+		if err == nil {
+			e.AddCleanup(func() error { return c.RunDev(context.WithoutCancel(ctx), "down") })
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	e.AddCleanup(func() error { return c.RunDev(context.WithoutCancel(ctx), "down") })
 	for index, rtt := range rtts {
 		name := "office" + strconv.Itoa(index)
 		if e.HasNetworkDelay {
@@ -102,9 +107,6 @@ func (e *Environment) StartCluster(ctx context.Context, rtts []time.Duration, up
 		c.Offices = append(c.Offices, &workload.Office{
 			Name: name, Mount: filepath.Join(c.Directory, "offices", name), Rtt: rtt, RemoteFilerCount: 2 - e.Group.CountLocalFilers(index),
 		})
-	}
-	if err := e.Group.WaitForAll("start the cluster"); err != nil {
-		return nil, err
 	}
 	statuses, err := c.ReadStatus(ctx)
 	if err != nil {
@@ -193,6 +195,17 @@ func (c *Cluster) WaitCommitted(ctx context.Context) error {
 		return err
 	}
 	return c.Group.WaitForAll("see all commits")
+}
+
+// measureCommit is WaitCommitted as phases whose names start with prefix.
+func (e *Environment) measureCommit(ctx context.Context, c *Cluster, prefix string) error {
+	ctx, cancel := context.WithTimeout(ctx, CommitTimeout)
+	defer cancel()
+	wait := func() error { return c.RunDev(ctx, "wait-committed") }
+	if err := e.measureMachinePhase(prefix+": commit", wait); err != nil || e.Group == nil {
+		return err
+	}
+	return e.measureMachinePhase(prefix+": see all commits", wait)
 }
 
 // KillStandby returns when the primary of o writes through to the hub.

@@ -93,6 +93,14 @@ func (e *Environment) MergeReports() error {
 	return err
 }
 
+// PublishInterimReport passes the merged results so far to SaveInterimReport.
+func (e *Environment) PublishInterimReport() error {
+	if err := e.MergeReports(); err != nil || !e.Group.IsFirst() || e.SaveInterimReport == nil {
+		return err
+	}
+	return e.SaveInterimReport(e.Report)
+}
+
 // MergeSessions copies all records to the first machine's documents, and checks every grant there.
 // No write-open may follow it. A second call does nothing.
 func (e *Environment) MergeSessions() (err error) {

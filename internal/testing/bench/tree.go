@@ -96,13 +96,28 @@ func (e *Environment) SeedTree(ctx context.Context, c *Cluster, documents map[*w
 		return err
 	}
 	localCount := len(slices.DeleteFunc(slices.Clone(c.Offices), func(o *workload.Office) bool { return o.IsRemote }))
-	err := RunForEach(ctx, c.Offices, max(minSeedingOffices, seedingBudget/max(1, localCount)), func(o *workload.Office) error {
-		return c.seedOffice(ctx, o, documents[o])
+	err := e.MeasurePhase("seeding: write", func(p *Phase) error {
+		return RunForEach(ctx, c.Offices, max(minSeedingOffices, seedingBudget/max(1, localCount)), func(o *workload.Office) error {
+			if !o.IsRemote && len(documents[o]) > 0 {
+				defer p.Finish("%s", describeWork(o, documents[o]))
+			}
+			return c.seedOffice(ctx, o, documents[o])
+		})
 	})
 	if err != nil {
 		return fmt.Errorf("seed the tree: %w", err)
 	}
-	return c.WaitCommitted(ctx)
+	return e.measureCommit(ctx, c, "seeding")
+}
+
+// describeWork names o, and the number and the size of the latest versions of documents.
+func describeWork(o *workload.Office, documents []*workload.Document) string {
+	totalBytes := int64(0)
+	for _, d := range documents {
+		versions := d.GetVersions()
+		totalBytes += versions[len(versions)-1].GetSize()
+	}
+	return fmt.Sprintf("%s (%d files, %s)", o.Name, len(documents), FormatBytes(totalBytes))
 }
 
 func (c *Cluster) seedOffice(ctx context.Context, o *workload.Office, documents []*workload.Document) error {
@@ -136,21 +151,15 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 	if err := c.SetLinkRate(ctx, SetupBitsPerSecond, emulated...); err != nil {
 		return err
 	}
-	if err := c.WaitCommitted(ctx); err != nil {
+	if err := e.measureCommit(ctx, c, "drain"); err != nil {
 		return err
 	}
 	if reader.IsRemote {
 		directories = nil
 	}
-	var copyPaths []string
-	for directory := range directories {
-		entries, err := os.ReadDir(reader.GetPath(directory))
-		e.RecordError("list "+directory, err)
-		for _, entry := range entries {
-			if strings.Contains(entry.Name(), "(conflict") {
-				copyPaths = append(copyPaths, filepath.Join(directory, entry.Name()))
-			}
-		}
+	copyPaths, err := e.listConflictCopies(ctx, reader, slices.Collect(maps.Keys(directories)))
+	if err != nil {
+		return err
 	}
 	otherCopyPaths, err := group.Gather(e.Group, "list the conflict copies", copyPaths)
 	if err != nil {
@@ -173,7 +182,31 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 			e.RecordError("check "+d.Path, d.Sessions.CheckFinalVersion(version))
 		}
 	}
+	e.AddMetric("saved files checked in the read-back", float64(len(saved)), "")
 	return nil
+}
+
+// listConflictCopies returns the paths of the conflict copies that reader finds in directories.
+func (e *Environment) listConflictCopies(ctx context.Context, reader *workload.Office, directories []string) (copyPaths []string, err error) {
+	var mutex sync.Mutex
+	err = e.MeasurePhase("check: list directories", func(p *Phase) error {
+		if len(directories) > 0 {
+			defer p.Finish("%s (%d directories)", reader.Name, len(directories))
+		}
+		return RunForEach(ctx, directories, TreeConcurrency, func(directory string) error {
+			entries, err := os.ReadDir(reader.GetPath(directory))
+			e.RecordError("list "+directory, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, entry := range entries {
+				if strings.Contains(entry.Name(), "(conflict") {
+					copyPaths = append(copyPaths, filepath.Join(directory, entry.Name()))
+				}
+			}
+			return nil
+		})
+	})
+	return copyPaths, err
 }
 
 // omitRecoveryCopies removes from copyPaths at most one copy for each save in place that a failover has interrupted.
@@ -205,7 +238,7 @@ func (e *Environment) readFinalVersions(ctx context.Context, reader *workload.Of
 	}
 	var mutex sync.Mutex
 	versions := map[string]int{}
-	err := RunForEach(ctx, slices.Collect(maps.Keys(byOffice)), len(byOffice), func(o *workload.Office) error {
+	readInOffice := func(o *workload.Office) error {
 		return RunForEach(ctx, byOffice[o], TreeConcurrency, func(d *workload.Document) error {
 			result, err := d.ReadWith(o, workload.MountClient(o.Mount))
 			if e.RecordError("check "+d.Path, err) {
@@ -215,6 +248,12 @@ func (e *Environment) readFinalVersions(ctx context.Context, reader *workload.Of
 			defer mutex.Unlock()
 			versions[d.Path] = result.Version
 			return nil
+		})
+	}
+	err := e.MeasurePhase("check: read back", func(p *Phase) error {
+		return RunForEach(ctx, slices.Collect(maps.Keys(byOffice)), len(byOffice), func(o *workload.Office) error {
+			defer p.Finish("%s", describeWork(o, byOffice[o]))
+			return readInOffice(o)
 		})
 	})
 	if err != nil {

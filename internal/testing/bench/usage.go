@@ -31,7 +31,7 @@ type Usage struct {
 	Elapsed   time.Duration
 	Links     map[string]linkUsage    // by office
 	Processes map[string]ProcessUsage // by node
-	Machines  map[string]machineUsage // by description
+	Machines  []machineLoad
 }
 
 type linkUsage struct{ BytesUp, BytesDown int64 }
@@ -39,12 +39,10 @@ type linkUsage struct{ BytesUp, BytesDown int64 }
 // ProcessUsage is the resources that one node has used.
 type ProcessUsage struct {
 	Role                        string
+	ProcessID                   int
 	CPUSeconds                  float64
 	ResidentBytes, PrivateBytes uint64 // at the end
 }
-
-// machineUsage counts StealSeconds, in which a virtual machine waited for its host, also as BusySeconds.
-type machineUsage struct{ BusySeconds, IdleSeconds, StealSeconds float64 }
 
 // readUsage returns this machine's counters.
 func (c *Cluster) readUsage(ctx context.Context) (Usage, error) {
@@ -67,35 +65,29 @@ func (c *Cluster) readUsage(ctx context.Context) (Usage, error) {
 			times, timesErr := process.Stat()
 			memory, memoryErr := process.NewStatus()
 			if timesErr == nil && memoryErr == nil {
-				u.Processes[node.Name] = ProcessUsage{cmp.Or(roles[node.Name], RoleStandby), times.CPUTime(), memory.VmRSS, memory.RssAnon}
+				u.Processes[node.Name] = ProcessUsage{cmp.Or(roles[node.Name], RoleStandby), node.ProcessID, times.CPUTime(), memory.VmRSS, memory.RssAnon}
 			}
 		}
 	}
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return u, err
-	}
-	stat, err := fileSystem.Stat()
-	name, cpu := "all nodes", stat.CPUTotal
-	if c.Group != nil {
-		name = c.Group.List.Machines[c.Group.Index].String()
-	}
-	u.Machines = map[string]machineUsage{
-		fmt.Sprintf("%s, %d cores", name, len(stat.CPU)): {cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait, cpu.Steal},
-	}
-	return u, err
+	return u, nil
 }
 
 // MeasureUsage returns what the cluster has used during work. Only the first machine gets all machines' usage.
 func (c *Cluster) MeasureUsage(ctx context.Context, work func() error) (Usage, error) {
 	var before Usage
+	var load machineLoad
+	samplingContext, stopSampling := context.WithCancel(ctx)
 	readErr := make(chan error, 1)
 	go func() { // reading must not delay the start of work
 		var err error
-		before, err = c.readUsage(ctx)
+		if before, err = c.readUsage(ctx); err == nil {
+			load, err = c.measureMachineLoad(samplingContext, before.Processes)
+		}
 		readErr <- err
 	}()
-	if err := cmp.Or(work(), <-readErr); err != nil {
+	workErr := work()
+	stopSampling()
+	if err := cmp.Or(workErr, <-readErr); err != nil {
 		return Usage{}, err
 	}
 	u, err := c.readUsage(ctx)
@@ -103,10 +95,11 @@ func (c *Cluster) MeasureUsage(ctx context.Context, work func() error) (Usage, e
 		return u, err
 	}
 	u.subtract(before)
+	u.Machines = []machineLoad{load}
 	parts, err := group.Gather(c.Group, "merge the usage", u)
 	for _, part := range parts {
 		maps.Copy(u.Processes, part.Processes)
-		maps.Copy(u.Machines, part.Machines)
+		u.Machines = append(u.Machines, part.Machines...)
 		for name, link := range part.Links {
 			u.Links[name] = linkUsage{u.Links[name].BytesUp + link.BytesUp, u.Links[name].BytesDown + link.BytesDown}
 		}
@@ -123,16 +116,12 @@ func (u *Usage) subtract(before Usage) {
 		process.CPUSeconds -= before.Processes[name].CPUSeconds
 		u.Processes[name] = process
 	}
-	for name, machine := range u.Machines {
-		earlier := before.Machines[name]
-		u.Machines[name] = machineUsage{machine.BusySeconds - earlier.BusySeconds, machine.IdleSeconds - earlier.IdleSeconds, machine.StealSeconds - earlier.StealSeconds}
-	}
 }
 
 // Distribution summarizes one value of several links, processes or machines.
 type Distribution struct {
-	sum, median, Maximum float64
-	maximumName          string
+	sum, median, percentile90, Maximum float64
+	maximumName                        string
 }
 
 // ComputeDistribution summarizes getValue of items, which are indexed by name.
@@ -142,6 +131,9 @@ func ComputeDistribution[Item any](items map[string]Item, getValue func(Item) fl
 		d.Maximum, d.maximumName = getValue(items[name]), name
 		if d.sum += d.Maximum; index == len(names)/2 {
 			d.median = d.Maximum
+		}
+		if index == (9*len(names)-1)/10 {
+			d.percentile90 = d.Maximum
 		}
 	}
 	return d
@@ -180,15 +172,18 @@ func (e *Environment) AddProcessUsage(prefix string, u Usage, roles ...string) {
 
 // AddLoad reports how close the links, processes and machines were to saturation.
 func (e *Environment) AddLoad(u Usage) {
-	e.addDistribution("link load in the busier direction", "Mbit/s", ComputeDistribution(u.Links, func(link linkUsage) float64 {
-		return float64(max(link.BytesUp, link.BytesDown)) * 8 / Megabit / u.Elapsed.Seconds()
-	}))
-	e.addDistribution("machine CPU", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
-		return 100 * m.BusySeconds / (m.BusySeconds + m.IdleSeconds)
-	}))
-	e.addDistribution("machine CPU steal time", "%", ComputeDistribution(u.Machines, func(m machineUsage) float64 {
-		return 100 * m.StealSeconds / (m.BusySeconds + m.IdleSeconds)
-	}))
+	e.addMachineLoads(u.Machines)
+	percentPerByte := 100 * 8 / float64(OfficeBitsPerSecond) / u.Elapsed.Seconds()
+	for _, direction := range []struct {
+		name       string
+		getPercent func(linkUsage) float64
+	}{
+		{"down", func(link linkUsage) float64 { return percentPerByte * float64(link.BytesDown) }},
+		{"up", func(link linkUsage) float64 { return percentPerByte * float64(link.BytesUp) }},
+	} {
+		d := ComputeDistribution(u.Links, direction.getPercent)
+		e.AddRow(fmt.Sprintf("%d links, %% of %s", len(u.Links), FormatRate(OfficeBitsPerSecond)), loadColumns, d.newRow(direction.name, d.sum))
+	}
 	e.AddProcessUsage("", u, RolePrimary, RoleHub)
 }
 

@@ -331,6 +331,14 @@ func (g *Group) CompareClocks(isAligning bool) (skew time.Duration, err error) {
 	return skew, err
 }
 
+// DescribeMachine returns the address and the first nodes of this machine.
+func (g *Group) DescribeMachine() string {
+	if g == nil {
+		return "this machine"
+	}
+	return g.List.Machines[g.Index].String()
+}
+
 // CountLocalFilers returns how many of the office's two filers run on this machine.
 func (g *Group) CountLocalFilers(officeIndex int) int {
 	if g == nil {

@@ -41,6 +41,13 @@ var partNames = [partCount]string{"lease", "queue", "slow start", "stall", "head
 // breakdown holds the parts of an open, whose sum is its absolute time.
 type breakdown [partCount]time.Duration
 
+func (b breakdown) computeSum() (sum time.Duration) {
+	for _, duration := range b {
+		sum += duration
+	}
+	return sum
+}
+
 func (b breakdown) String() string {
 	var texts []string
 	for part, duration := range b {

@@ -2,7 +2,6 @@ package peak
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -15,6 +14,8 @@ import (
 	"leasefs/internal/testing/bench/workload"
 	"leasefs/internal/testing/latency"
 )
+
+const seriesIdealWithLoss = "ideal open wait plus one round trip"
 
 // measuredOpen is an open that counts in the figures, with its result in the model.
 type measuredOpen struct {
@@ -37,7 +38,7 @@ func (r *peakRun) findWorstOffice(opens []measuredOpen, getWait func(measuredOpe
 	return worst, worstWait
 }
 
-// compareWithIdeal reports writeOpens beside the model's results for the same opens, and the parts of the slow ones.
+// compareWithIdeal reports writeOpens beside the model's results for the same opens.
 func (r *peakRun) compareWithIdeal(writeOpens []measuredOpen) {
 	if len(writeOpens) == 0 {
 		return
@@ -54,32 +55,23 @@ func (r *peakRun) compareWithIdeal(writeOpens []measuredOpen) {
 		r.env.AddSamples("absolute less transfer: "+seriesWriteOpens, o.AbsoluteTime-o.Parts[partTransfer])
 		r.env.AddSamples(prefixIdeal+report.PrefixWait+seriesWriteOpens, o.ideal.waitTime)
 		r.env.AddSamples(prefixIdeal+prefixAbsolute+seriesWriteOpens, o.ideal.absoluteTime)
+		waitWithLoss := o.ideal.waitTime
+		if o.ideal.absoluteTime > 0 { // the open uses the link
+			waitWithLoss += r.offices[o.OfficeIndex].Rtt
+		}
+		r.env.AddSamples(seriesIdealWithLoss, waitWithLoss)
 	}
 	for _, row := range [][2]string{{"p99 open wait", report.PrefixWait}, {"p99 absolute time", prefixAbsolute}} {
 		name := row[1] + seriesWriteOpens
 		addComparison(row[0], r.env.ComputeSeriesPercentile(name, 99), r.env.ComputeSeriesPercentile(prefixIdeal+name, 99))
 	}
+	const waitSeries = report.PrefixWait + seriesWriteOpens
+	addComparison("p99 open wait, with a round trip for loss", r.env.ComputeSeriesPercentile(waitSeries, 99), r.env.ComputeSeriesPercentile(seriesIdealWithLoss, 99))
+	addComparison("p99.9 open wait", r.env.ComputeSeriesPercentile(waitSeries, 99.9), r.env.ComputeSeriesPercentile(prefixIdeal+waitSeries, 99.9))
 	r.env.AddMetric("mean size of the write-opened files", float64(totalBytes)/float64(len(writeOpens))/1e6, "MB")
 	worst, worstWait := r.findWorstOffice(writeOpens, func(o measuredOpen) time.Duration { return o.WaitTime })
 	idealWorst, idealWait := r.findWorstOffice(writeOpens, func(o measuredOpen) time.Duration { return o.ideal.waitTime })
 	addComparison("p99 open wait of the worst office", worstWait, idealWait, worst.Name, "ideally "+idealWorst.Name)
-
-	slices.SortFunc(writeOpens, func(a, b measuredOpen) int { return cmp.Compare(a.WaitTime, b.WaitTime) })
-	count := len(writeOpens)
-	r.addMeanBreakdown("write-opens from p98 to p99.5 of open wait, mean", writeOpens[count*980/1000:count*995/1000])
-	r.addMeanBreakdown("write-opens above p99.5 of open wait, mean", writeOpens[count*995/1000:])
-}
-
-func (r *peakRun) addMeanBreakdown(name string, opens []measuredOpen) {
-	var mean breakdown
-	var total time.Duration
-	for _, o := range opens {
-		for part, duration := range o.Parts {
-			mean[part] += duration / time.Duration(len(opens))
-			total += duration / time.Duration(len(opens))
-		}
-	}
-	r.env.AddMetric(name, float64(total.Milliseconds()), "ms", mean.String())
 }
 
 // writeTrace writes one CSV row for each of opens to TracePath.

@@ -113,6 +113,8 @@ type outcome struct {
 	FileBytes, UnseenBytes, NewBytes int64
 	Parts                            breakdown
 	SaveTime                         time.Duration // 0 without a save
+	SaveStartTime, SaveEndTime       time.Duration
+	SaveParts                        saveBreakdown
 	IsFailed                         bool
 	Session                          *workload.SessionRecord // nil for a read-only open
 }
@@ -130,11 +132,18 @@ func (p MorningPeak) Run(ctx context.Context, e *bench.Environment) error {
 	if r.startTime, err = e.Group.AgreeOnStartTime("start the schedule"); err != nil {
 		return err
 	}
-	used, err := r.cluster.MeasureUsage(ctx, func() error { return r.measureSchedule(ctx) })
+	var used bench.Usage
+	err = e.MeasurePhase("peak", func(phase *bench.Phase) (err error) {
+		used, err = r.cluster.MeasureUsage(ctx, func() error { return r.measureSchedule(ctx, phase) })
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	if err := r.summarize(used); err != nil {
+		return err
+	}
+	if err := e.PublishInterimReport(); err != nil {
 		return err
 	}
 	if err := e.CheckSaves(ctx, r.cluster, r.importer, r.documents); err != nil || p.IdleTime == 0 {
@@ -309,14 +318,25 @@ func (r *peakRun) updateRecord(update func(*peakRecord)) {
 }
 
 // measureSchedule is driveSchedule, and splits the time of each open into its parts.
-func (r *peakRun) measureSchedule(ctx context.Context) error {
+func (r *peakRun) measureSchedule(ctx context.Context, phase *bench.Phase) error {
 	samplingContext, stopSampling := context.WithCancel(ctx)
 	histories := make(chan map[string]linkHistory)
 	go func() { histories <- r.sampleLinks(samplingContext) }()
 	err := r.driveSchedule(ctx)
 	time.AfterFunc(2*linkSampleInterval, stopSampling)
 	sampled := <-histories
-	r.updateRecord(func(record *peakRecord) { r.splitOpens(record.Outcomes, sampled) })
+	r.updateRecord(func(record *peakRecord) {
+		r.splitOpens(record.Outcomes, sampled)
+		lastOutcomes := map[int]outcome{} // by office
+		for _, o := range record.Outcomes {
+			if last := lastOutcomes[o.OfficeIndex]; max(o.EndTime, o.SaveEndTime) > max(last.EndTime, last.SaveEndTime) {
+				lastOutcomes[o.OfficeIndex] = o
+			}
+		}
+		for _, o := range lastOutcomes {
+			phase.FinishAfter(max(o.EndTime, o.SaveEndTime), "%s, %s", o.formatLabel(), bench.FormatBytes(o.FileBytes))
+		}
+	})
 	return err
 }
 
@@ -376,7 +396,7 @@ func (r *peakRun) runArrival(a arrival, c workload.Client) {
 	}
 	isCounted := !isInterrupted
 	if a.isWrite && err == nil {
-		opened.SaveTime, err = r.editAndClose(session, a)
+		err = r.editAndClose(session, a, &opened)
 		isInterrupted = err != nil && r.isFailingOver(o, time.Since(r.startTime))
 	}
 	if isCounted {
@@ -393,16 +413,19 @@ func (r *peakRun) runArrival(a arrival, c workload.Client) {
 	}
 }
 
-// editAndClose returns a saveTime of 0 without a save, or if a failover has interrupted it.
-func (r *peakRun) editAndClose(session *workload.EditSession, a arrival) (saveTime time.Duration, err error) {
-	err = session.CreateOwnerFile()
+// editAndClose sets the fields of the save in result. SaveTime stays 0 without a save, or if a failover has interrupted it.
+func (r *peakRun) editAndClose(session *workload.EditSession, a arrival, result *outcome) error {
+	err := session.CreateOwnerFile()
 	time.Sleep(a.holdTime)
 	if a.isSaved && err == nil {
-		if saveTime, err = session.SaveVersion(a.version, a.saveKind); err != nil {
-			if saveTime = report.InfiniteDuration; r.isFailingOver(session.Office, time.Since(r.startTime)) {
-				saveTime = 0
+		parts := timeCalls(session)
+		result.SaveTime, err = session.SaveVersion(a.version, a.saveKind)
+		result.SaveParts, result.SaveEndTime = *parts, time.Since(r.startTime)
+		if result.SaveStartTime = result.SaveEndTime - result.SaveTime; err != nil {
+			if result.SaveTime = report.InfiniteDuration; r.isFailingOver(session.Office, result.SaveEndTime) {
+				result.SaveTime = 0
 			}
 		}
 	}
-	return saveTime, errors.Join(err, session.RemoveOwnerFile(), session.Close())
+	return errors.Join(err, session.RemoveOwnerFile(), session.Close())
 }

@@ -15,7 +15,12 @@ import (
 func (r *peakRun) summarize(used bench.Usage) error {
 	var total peakRecord
 	r.updateRecord(func(record *peakRecord) { total, *record = *record, peakRecord{} })
-	if err := r.env.MergeSessions(); err != nil {
+	if err := r.env.MeasurePhase("check: merge and check the grants", func(p *bench.Phase) error {
+		if r.env.Group != nil && r.env.Group.IsFirst() { // one machine checks each grant at once
+			defer p.Finish("%s", r.env.Group.DescribeMachine())
+		}
+		return r.env.MergeSessions()
+	}); err != nil {
 		return err
 	}
 	parts, err := group.Gather(r.env.Group, "merge the outcomes", total)
@@ -101,6 +106,7 @@ func (r *peakRun) addOutcomes(outcomes []outcome, documents map[string]*workload
 		r.addOpen(o)
 	}
 	r.compareWithIdeal(writeOpens)
+	r.addCauses(writeOpens)
 	r.env.AddMetric("refusals of files open in another office", float64(inUseCount), "")
 	return opens
 }

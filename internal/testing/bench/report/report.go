@@ -56,6 +56,7 @@ type Report struct {
 	mutex           sync.Mutex // guards the fields below
 	Scenario        string
 	parameters      []parameter
+	tables          []Table
 	series          []*series
 	metrics         []metric
 	violationCounts map[string]int
@@ -238,6 +239,10 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, p := range r.parameters {
 		fmt.Fprintf(table, "%s\t%s\n", p.Name, p.Value)
 	}
+	err := table.Flush()
+	for _, t := range r.tables {
+		err = errors.Join(err, t.write(output))
+	}
 	for index, s := range r.summarizeLocked() {
 		if index == 0 {
 			fmt.Fprintf(table, "\nmilliseconds\t%7s\t%9s\t%9s\t%9s\t%9s\n", "count", "p50", "p99", "p99.9", "max")
@@ -255,7 +260,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, example := range r.examples {
 		fmt.Fprintln(table, example)
 	}
-	return table.Flush()
+	return errors.Join(err, table.Flush())
 }
 
 // WriteJSON writes the report as JSON. An infinite time is null.
@@ -265,7 +270,7 @@ func (r *Report) WriteJSON(output io.Writer) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(map[string]any{
-		"format_version": reportFormatVersion, "scenario": r.Scenario, "parameters": r.parameters,
+		"format_version": reportFormatVersion, "scenario": r.Scenario, "parameters": r.parameters, "tables": r.tables,
 		"series": r.summarizeLocked(), "metrics": r.metrics, "violations": r.violationCounts,
 		"violation_examples": r.examples, "slowest_operations": r.slowOperations,
 	})
