@@ -152,6 +152,7 @@ func addPeakFlags(flags *pflag.FlagSet, morningPeak *peak.MorningPeak) {
 	addSizeFlag(flags, &morningPeak.MeanBytes, "mean-size", 0, "mean file size (default 2 MB, or less to keep the tree under 4 GB)")
 	addSizeFlag(flags, &morningPeak.LargestBytes, "largest-size", 0, "size of one unseen file that is write-opened early in the schedule")
 	flags.UintVar(&morningPeak.UnopenedCount, "unopened-files", 0, "files that nobody opens, beside each file of the shared and unseen projects")
+	addCountFlag(flags, &morningPeak.ImporterCount, "importers", 1, "number of further offices that seed the unseen files")
 	addCountFlag(flags, &morningPeak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
 	flags.DurationVar(&morningPeak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
 	addCountFlag(flags, &morningPeak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")

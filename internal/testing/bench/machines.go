@@ -31,7 +31,7 @@ func (e *Environment) runInGroup(ctx context.Context, scenario Scenario) (*repor
 	}
 	command := fmt.Sprintf("%s %+v with seed %d and machine list %.4x", e.Scenario, scenario, e.Seed, sha256.Sum256(fmt.Append(nil, list.Machines)))
 	e.LogProgress("waiting for %d machines", len(list.Machines))
-	if e.Group, err = group.Join(ctx, list, command); err != nil {
+	if e.Group, err = group.Join(ctx, list, command, e.LogProgress); err != nil {
 		return e.Report, err
 	}
 	defer e.Group.Close()

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +24,9 @@ const (
 	clockProbeCount = 8
 	// startDelay lets an agreed start time reach every machine before it passes.
 	startDelay = 2 * time.Second
+	// In each waitLogInterval of one step, the first machine names maxLoggedMachineCount of those that it waits for.
+	waitLogInterval       = 30 * time.Second
+	maxLoggedMachineCount = 5
 	// stepFinish is every machine's last step, also after an error.
 	stepFinish = "finish"
 )
@@ -40,7 +42,8 @@ type Group struct {
 	listener net.Listener
 	peers    []*member // the first machine has all the others; they have only the first
 	// clockError bounds the difference between this machine's clock and the first machine's.
-	clockError time.Duration
+	clockError  time.Duration
+	logProgress func(format string, arguments ...any)
 }
 
 // member is the connection to another machine.
@@ -104,8 +107,8 @@ func (m *member) receive() {
 
 // Join takes the first address of list on which it can listen, and returns when it is connected.
 // All machines must pass the same command. Cancelling ctx closes the group.
-func Join(ctx context.Context, list *devcluster.MachineList, command string) (*Group, error) {
-	g := &Group{List: list}
+func Join(ctx context.Context, list *devcluster.MachineList, command string, logProgress func(format string, arguments ...any)) (*Group, error) {
+	g := &Group{List: list, logProgress: logProgress}
 	for index, machine := range list.Machines {
 		if listener, err := net.Listen("tcp", machine.Address.String()); err == nil {
 			g.Index, g.listener = index, listener
@@ -189,11 +192,7 @@ func (g *Group) exchange(request message) (payloads [][]byte, err error) {
 		response, err := g.peers[0].call(request)
 		return [][]byte{response.Payload}, err
 	}
-	var receivers sync.WaitGroup
-	for _, m := range g.peers {
-		receivers.Go(m.receive)
-	}
-	receivers.Wait()
+	g.receiveAll(request.Step)
 	for _, m := range g.peers {
 		switch payloads = append(payloads, m.pending.Payload); {
 		case request.Error != "":
@@ -214,6 +213,26 @@ func (g *Group) exchange(request message) (payloads [][]byte, err error) {
 		err = errors.New(request.Error)
 	}
 	return payloads, err
+}
+
+// receiveAll returns when every other machine has a pending step. It logs those that take long.
+func (g *Group) receiveAll(step string) {
+	received, missing := make(chan *member), slices.Clone(g.peers)
+	for _, m := range g.peers {
+		go func() { m.receive(); received <- m }()
+	}
+	for ticks := time.Tick(waitLogInterval); len(missing) > 0; {
+		select {
+		case m := <-received:
+			missing = slices.DeleteFunc(missing, func(other *member) bool { return other == m })
+		case <-ticks:
+			var machines []devcluster.Machine
+			for _, m := range missing[:min(len(missing), maxLoggedMachineCount)] {
+				machines = append(machines, m.machine)
+			}
+			g.logProgress("step %q waits for %d machines, including %v", step, len(missing), machines)
+		}
+	}
 }
 
 // Finish is the last step. It returns the others' payloads on the first machine, and the run's first error.

@@ -18,7 +18,7 @@ func (r *peakRun) warmUpLinks(ctx context.Context) error {
 	size := min(warmUpBytes, 8*r.scenario.MeanBytes)
 	r.env.AddParameter("warm-up", "%s each way on each link, in files that the peak does not open", bench.FormatBytes(size))
 	downloaded := workload.NewDocument(r.env.Seed, "warm-up/download/data.bin", size)
-	documents := map[*workload.Office][]*workload.Document{r.importer: {downloaded}}
+	documents := map[*workload.Office][]*workload.Document{r.importers[0]: {downloaded}}
 	// Each upload has its own directory, because a filer prefetches new files in directories that it has used.
 	for _, o := range r.offices {
 		documents[o] = []*workload.Document{workload.NewDocument(r.env.Seed, fmt.Sprintf("warm-up/upload-%s/data.bin", o.Name), size)}

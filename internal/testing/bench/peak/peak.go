@@ -2,9 +2,11 @@
 package peak
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -52,6 +54,8 @@ type MorningPeak struct {
 	LargestBytes int64
 	// UnopenedCount files lie beside each file of the shared projects and the archives. A prefetch of them is wasted.
 	UnopenedCount uint
+	// ImporterCount offices share the import of the archives. All but the first follow the other offices.
+	ImporterCount int
 
 	// PreviousDay, if not 0, is how long the offices work before an idle night, which ends when the links are quiet.
 	PreviousDay time.Duration
@@ -84,7 +88,7 @@ type peakRun struct {
 	scenario  MorningPeak
 	cluster   *bench.Cluster
 	offices   []*workload.Office // those with traffic
-	importer  *workload.Office
+	importers []*workload.Office
 	schedule  *schedule
 	arrivals  []arrival // of all machines
 	documents []*workload.Document
@@ -146,7 +150,7 @@ func (p MorningPeak) Run(ctx context.Context, e *bench.Environment) error {
 	if err := e.PublishInterimReport(); err != nil {
 		return err
 	}
-	if err := e.CheckSaves(ctx, r.cluster, r.importer, r.documents); err != nil || p.IdleTime == 0 {
+	if err := e.CheckSaves(ctx, r.cluster, r.importers[0], r.documents); err != nil || p.IdleTime == 0 {
 		return err
 	}
 	return e.MeasureIdleCluster(ctx, r.cluster, p.IdleTime)
@@ -193,11 +197,16 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 	if p.IdleTime > 0 {
 		rtts = append(rtts, bench.TypicalRTT)
 	}
+	firstExtraIndex := len(rtts)
+	for range p.ImporterCount - 1 {
+		rtts = append(rtts, bench.NearbyRTT)
+	}
 	var err error
 	if r.cluster, err = e.StartCluster(ctx, rtts); err != nil {
 		return nil, err
 	}
-	r.offices, r.importer = r.cluster.Offices[:p.OfficeCount], r.cluster.Offices[p.OfficeCount]
+	r.offices = r.cluster.Offices[:p.OfficeCount]
+	r.importers = append([]*workload.Office{r.cluster.Offices[p.OfficeCount]}, r.cluster.Offices[firstExtraIndex:]...)
 	if p.Outage > 0 {
 		if err := r.prepareReconnection(ctx); err != nil {
 			return nil, err
@@ -259,9 +268,9 @@ func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
 			isOpenedHere[a.file] = true
 		}
 	}
-	documents := map[*workload.Office][]*workload.Document{}
+	documents, importers := map[*workload.Office][]*workload.Document{}, r.selectImporters()
 	for _, file := range r.schedule.files {
-		owner := r.importer
+		owner := importers[file.projectPath]
 		if file.ownerIndex != archiveOwner {
 			owner = r.offices[file.ownerIndex]
 		}
@@ -281,6 +290,24 @@ func (r *peakRun) planDocuments() map[*workload.Office][]*workload.Document {
 	return documents
 }
 
+// selectImporters returns the importer of each archive by its path. The largest archives are assigned first.
+func (r *peakRun) selectImporters() map[string]*workload.Office {
+	archiveBytes, assignedBytes, importers := map[string]int64{}, make([]int64, len(r.importers)), map[string]*workload.Office{}
+	for _, file := range r.schedule.files {
+		if file.ownerIndex == archiveOwner {
+			archiveBytes[file.projectPath] += file.computeSize(r.scenario.MeanBytes)
+		}
+	}
+	for _, archive := range slices.SortedFunc(maps.Keys(archiveBytes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(archiveBytes[b], archiveBytes[a]), cmp.Compare(a, b))
+	}) {
+		index := slices.Index(assignedBytes, slices.Min(assignedBytes))
+		importers[archive] = r.importers[index]
+		assignedBytes[index] += archiveBytes[archive]
+	}
+	return importers
+}
+
 // selectCheckers spreads the final reads of the saved files over the offices. Each gets whole directories of projects that it
 // has never used, so it must download them. The first office gets none, since its clients may move to another machine.
 func (r *peakRun) selectCheckers() map[*plannedFile]*workload.Office {
@@ -298,7 +325,7 @@ func (r *peakRun) selectCheckers() map[*plannedFile]*workload.Office {
 		}
 		directory := path.Dir(a.file.path)
 		if byDirectory[directory] == nil {
-			byDirectory[directory] = r.importer
+			byDirectory[directory] = r.importers[0]
 			for index, o := range r.offices {
 				if index != 0 && index != a.file.ownerIndex && !users[a.file.projectPath][index] && assignedBytes[o] < assignedBytes[byDirectory[directory]] {
 					byDirectory[directory] = o

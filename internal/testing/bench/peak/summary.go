@@ -67,7 +67,7 @@ func (r *peakRun) summarize(used bench.Usage) error {
 	r.env.AddMetric("wasted WAN bytes down", float64(wastedBytes)/1e6, "MB", fmt.Sprintf("%d%%", 100*wastedBytes/max(totalBytes, 1)),
 		"unused prefetch and protocol overhead", "the opens needed "+bench.FormatBytes(day.NewBytes+newBytes))
 	if r.scenario.IdleTime > 0 {
-		observer := used.Links[r.cluster.Offices[len(r.cluster.Offices)-1].Name]
+		observer := used.Links[r.cluster.Offices[len(r.cluster.Offices)-len(r.importers)].Name]
 		r.env.AddMetric("change feed to an office without opens", float64(observer.BytesDown)/used.Elapsed.Seconds()/1e3, "kB/s")
 	}
 	if slices.Contains(r.scenario.Victims, VictimFiler) {
@@ -116,10 +116,10 @@ func (r *peakRun) classifyWriteOpen(d *workload.Document, session *workload.Sess
 	if previous := d.Sessions.FindLastGrant(session.AnswerTime, func(*workload.SessionRecord) bool { return true }); previous != nil {
 		previousWriter = previous.Office
 	}
-	switch previousWriter {
-	case session.Office:
+	switch {
+	case previousWriter == session.Office:
 		return seriesRepeat
-	case r.importer.Name:
+	case slices.ContainsFunc(r.importers, func(o *workload.Office) bool { return o.Name == previousWriter }):
 		return seriesFirst
 	}
 	return seriesMoves
