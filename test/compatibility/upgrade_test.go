@@ -22,6 +22,8 @@ type release struct {
 	canCloseOffices bool
 }
 
+var hubNames = []string{"hub0", "hub1", "hub2"}
+
 var releases = []release{
 	{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"},
 	{commit: "ca78e8e", canCloseOffices: true}, {commit: "c2f7336e", canCloseOffices: true},
@@ -39,13 +41,22 @@ func runWithEachRelease(t *testing.T, check func(*testing.T, *harness.Cluster, r
 	}
 }
 
-// startRelease returns a cluster whose nodes all run executablePath.
+// startRelease returns a cluster of two offices whose nodes all run executablePath.
 func startRelease(t *testing.T, executablePath string) *harness.Cluster {
+	return startOffices(t, executablePath, 2)
+}
+
+func startOffices(t *testing.T, executablePath string, officeCount int) *harness.Cluster {
 	executables := map[string]string{}
-	for _, node := range []string{"hub0", "hub1", "hub2", "office0-a", "office0-b", "office1-a", "office1-b"} {
-		executables[node] = executablePath
+	for _, hub := range hubNames {
+		executables[hub] = executablePath
 	}
-	return harness.Start(t, harness.Options{Executables: executables})
+	for office := range officeCount {
+		for _, suffix := range []string{"-a", "-b"} {
+			executables[devcluster.FormatOfficeName(office)+suffix] = executablePath
+		}
+	}
+	return harness.Start(t, harness.Options{Offices: officeCount, Executables: executables})
 }
 
 func restartNodes(c *harness.Cluster, executable string, nodes ...string) {
@@ -101,7 +112,7 @@ func TestUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T) {
 
 func testUpgradeOneMachineAtATimeKeepsUncommittedSaves(t *testing.T, c *harness.Cluster, _ release) {
 	require.NoError(t, os.Mkdir(c.Path(0, "project"), 0o755))
-	for index, hub := range []string{"hub0", "hub1", "hub2"} {
+	for index, hub := range hubNames {
 		appendText(t, c.Path(index%2, "project", "log.txt"), hub)
 		c.WaitCommitted()
 		restartNodes(c, "", hub)
@@ -130,7 +141,7 @@ func TestHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T) {
 func testHubRollsBackBeforeAnyFilerIsUpgraded(t *testing.T, c *harness.Cluster, earlier release) {
 	require.NoError(t, os.Mkdir(c.Path(0, "project"), 0o755))
 	for _, executable := range []string{"", earlier.executablePath} {
-		for index, hub := range []string{"hub0", "hub1", "hub2"} {
+		for index, hub := range hubNames {
 			restartNodes(c, executable, hub)
 			appendText(t, c.Path(index%2, "project", "log.txt"), hub)
 			c.WaitCommitted()
