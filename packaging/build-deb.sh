@@ -13,7 +13,7 @@ for shell in bash zsh; do
 done
 
 PACKAGE_ARCH=$(go env GOARCH)
-PACKAGE_VERSION=0.$(TZ=UTC git log -1 --date=format-local:%Y%m%d.%H%M%S --format=%cd+%h)
+PACKAGE_VERSION=$("$PACKAGE_STAGE/leasefs" --version | awk '{print $NF}')
 export PACKAGE_STAGE PACKAGE_ARCH PACKAGE_VERSION
 mkdir -p "$output_directory"
 go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0 package --config packaging/nfpm.yaml --packager deb --target "$output_directory"

@@ -3,6 +3,7 @@ name: leasefs
 arch: ${PACKAGE_ARCH}
 version: ${PACKAGE_VERSION}
 version_schema: none
+epoch: 1 # the packages before 0.6.0 have versions such as 0.20270108
 section: net
 maintainer: The leasefs project
 description: Wide-area file system with global write locks
@@ -27,6 +28,6 @@ contents:
   - {src: packaging/alerts.yml, dst: /usr/share/leasefs/alerts.yml}
   - {src: packaging/keepalived.conf, dst: /usr/share/leasefs/keepalived.conf}
   - {src: CHANGELOG.md, dst: /usr/share/doc/leasefs/CHANGELOG.md}
-  - {src: docs/*.md, dst: /usr/share/doc/leasefs/}
-  - {src: docs/development/*.md, dst: /usr/share/doc/leasefs/development/}
+  - {src: README.md, dst: /usr/share/doc/leasefs/README.md}
+  - {src: docs, dst: /usr/share/doc/leasefs/docs, type: tree}
   - {dst: /etc/leasefs, type: dir}

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,12 +75,17 @@ func (s *cleanupStack) run() {
 	}
 }
 
-// GetVersion returns the module version that the Go toolchain recorded in the binary.
+// release is the newest one in CHANGELOG.md.
+const release = "0.6.0"
+
+// GetVersion returns the release, followed by the time and the commit of the build if it has recorded them.
 func GetVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+		if _, revision, isPseudoVersion := strings.Cut(info.Main.Version, "-"); isPseudoVersion {
+			return release + "+" + strings.NewReplacer("-", ".", "+", ".").Replace(revision)
+		}
 	}
-	return "unknown"
+	return release
 }
 
 // runProcess claims the node's resources, calls start, and serves until ctx ends or a task fails.
