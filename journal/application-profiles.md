@@ -72,7 +72,7 @@ The scenario `save_follows_renamed_file` has the calls of that P5 failure. It us
 3. User 1 saves. The document's name is absent and the new name matches no pattern, so `KeepUnderFormerName` makes no copy.
 4. User 3 renames a new file to the document's name, and somebody deletes the backup unread.
 
-One file server deletes the same save after the same calls, so this is [a limit](../docs/guarantees.md#limits), and the product is unchanged.
+One file server deletes the same save after the same calls, so this is [a limit](../docs/rules.md#limits), and the product is unchanged.
 
 | Variant | The save of step 3 |
 |---|---|

@@ -316,7 +316,7 @@ An independent, model-run review compared each excuse with the one cause that it
 At 4af265a5, seeds 980076717 and 980077176 fail without their excuses, and pass with the narrower ones.
 
 The same review added one excuse, which nobody else has reviewed. In seed 112 a user found a document missing, and her exclusive creation met the file that another office had just created. Her next process loaded and replaced it.
-The [guarantees](../docs/guarantees.md#what-a-save-may-replace) count the absence as an older version, so the load was no proof and the copy was listed. That record is also what makes the copy visible if another process of hers overwrites the file unread.
+The [guarantees](../docs/rules.md#what-a-save-may-replace) count the absence as an older version, so the load was no proof and the copy was listed. That record is also what makes the copy visible if another process of hers overwrites the file unread.
 `isLoadAfterCollision` accepts a listed copy only after such a failed creation by the same user in the same office, between the two saves.
 
 A second review found that the excuse holds, and left it unchanged:

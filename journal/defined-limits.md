@@ -2,7 +2,7 @@
 
 **Problem.** Eleven expected failures demanded what no distributed file system can give, or needed knowledge of a program's memory. They asserted nothing about what does happen.
 
-**Rule.** Each has an outcome in [the guarantees](../docs/guarantees.md#limits), and a script that asserts it and that no bytes are lost.
+**Rule.** Each has an outcome in [the guarantees](../docs/rules.md#limits), and a script that asserts it and that no bytes are lost.
 
 **Product change.** `EHOSTUNREACH` meant both "not sent" and "not answered" for a directory's move or removal. The latter is now `ETIMEDOUT`. So is a change of names that could
 be neither replicated nor withdrawn, which returned `EROFS` and took effect, and a failed rename that could not restore its empty destination. Nothing was deleted.
