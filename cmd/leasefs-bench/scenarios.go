@@ -154,6 +154,8 @@ func addPeakFlags(flags *pflag.FlagSet, morningPeak *peak.MorningPeak) {
 	flags.UintVar(&morningPeak.UnopenedCount, "unopened-files", 0, "files that nobody opens, beside each file of the shared and unseen projects")
 	addCountFlag(flags, &morningPeak.ImporterCount, "importers", 1, "number of further offices that seed the unseen files")
 	addCountFlag(flags, &morningPeak.UserCount, "users", 1, "number of users in each office; more than 1 needs root")
+	flags.UintVar(&morningPeak.HeadUserCount, "head-users", 0, "number of users in the busiest office, who all reconnect if its filer fails (default --users)")
+	flags.UintVar(&morningPeak.HeadMegabits, "head-megabits", 0, "link rate of the busiest office in Mbit/s (default 50)")
 	flags.DurationVar(&morningPeak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
 	addCountFlag(flags, &morningPeak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")
 	flags.StringVar(&morningPeak.TracePath, "trace", "", "write a CSV file with the times, the ideal and the parts of each open")

@@ -127,7 +127,21 @@ func (s *loadSampler) measureRates(ctx context.Context) (map[string]float64, err
 	for name, counters := range lastDisks {
 		addRates(firstDisks[name], counters)
 	}
+	s.addSambaMemory(rates)
 	return rates, err
+}
+
+// addSambaMemory adds the number of Samba's processes, and their memory with shared pages counted once.
+func (s *loadSampler) addSambaMemory(rates map[string]float64) {
+	processes, _ := s.processes.AllProcs() // readCounters has reported any error
+	for _, process := range processes {
+		if name, _ := process.Comm(); strings.HasPrefix(name, "smbd") {
+			if memory, err := process.ProcSMapsRollup(); err == nil {
+				rates["smbd processes at the end"]++
+				rates["smbd proportional memory at the end, MB"] += float64(memory.Pss) / 1e6
+			}
+		}
+	}
 }
 
 // findInterfaceName returns the network interface with this machine's address in the group, or else the loopback interface.

@@ -139,11 +139,11 @@ func (c *Cluster) seedOffice(ctx context.Context, o *workload.Office, documents 
 // CheckSaves verifies in reader, or in a document's Checker, that the last acknowledged save of each document was committed, and that
 // no directory of a saved document has a conflict copy, except the recovery copy of a save that a failover has interrupted.
 func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *workload.Office, documents []*workload.Document) error {
-	var saved []*workload.Document
-	directories := map[string]bool{}
-	for _, d := range documents {
-		if len(d.GetVersions()) > 1 {
-			saved, directories[filepath.Dir(d.Path)] = append(saved, d), true
+	saved := slices.DeleteFunc(slices.Clone(documents), func(d *workload.Document) bool { return len(d.GetVersions()) == 1 })
+	byOffice := map[*workload.Office][]*workload.Document{}
+	for _, d := range saved {
+		if o := cmp.Or(d.Checker, reader); !o.IsRemote {
+			byOffice[o] = append(byOffice[o], d)
 		}
 	}
 	e.LogProgress("checking %d saved files", len(saved))
@@ -154,29 +154,18 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 	if err := e.measureCommit(ctx, c, "drain"); err != nil {
 		return err
 	}
-	if reader.IsRemote {
-		directories = nil
-	}
-	copyPaths, err := e.listConflictCopies(ctx, reader, slices.Collect(maps.Keys(directories)))
-	if err != nil {
-		return err
-	}
-	otherCopyPaths, err := group.Gather(e.Group, "list the conflict copies", copyPaths)
-	if err != nil {
-		return err
-	}
-	finalVersions, err := e.readFinalVersions(ctx, reader, saved)
+	found, err := e.readBack(ctx, byOffice)
 	if err == nil {
 		err = e.MergeSessions()
 	}
 	if err != nil || !e.Group.IsFirst() {
 		return err
 	}
-	for _, copyPath := range omitRecoveryCopies(append(copyPaths, slices.Concat(otherCopyPaths...)...), saved) {
+	for _, copyPath := range omitRecoveryCopies(slices.Sorted(maps.Keys(found.CopyPaths)), saved) {
 		e.RecordError("list "+filepath.Dir(copyPath), &report.Violation{Kind: report.ViolationConflictCopy, Cause: fmt.Errorf("found %q", filepath.Base(copyPath))})
 	}
 	for _, d := range saved {
-		if version, isRead := finalVersions[d.Path]; !isRead {
+		if version, isRead := found.Versions[d.Path]; !isRead {
 			e.RecordError("check "+d.Path, errors.New("no machine read the file"))
 		} else if version != workload.UnknownVersion {
 			e.RecordError("check "+d.Path, d.Sessions.CheckFinalVersion(version))
@@ -184,29 +173,6 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 	}
 	e.AddMetric("saved files checked in the read-back", float64(len(saved)), "")
 	return nil
-}
-
-// listConflictCopies returns the paths of the conflict copies that reader finds in directories.
-func (e *Environment) listConflictCopies(ctx context.Context, reader *workload.Office, directories []string) (copyPaths []string, err error) {
-	var mutex sync.Mutex
-	err = e.MeasurePhase("check: list directories", func(p *Phase) error {
-		if len(directories) > 0 {
-			defer p.Finish("%s (%d directories)", reader.Name, len(directories))
-		}
-		return RunForEach(ctx, directories, TreeConcurrency, func(directory string) error {
-			entries, err := os.ReadDir(reader.GetPath(directory))
-			e.RecordError("list "+directory, err)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, entry := range entries {
-				if strings.Contains(entry.Name(), "(conflict") {
-					copyPaths = append(copyPaths, filepath.Join(directory, entry.Name()))
-				}
-			}
-			return nil
-		})
-	})
-	return copyPaths, err
 }
 
 // omitRecoveryCopies removes from copyPaths at most one copy for each save in place that a failover has interrupted.
@@ -228,42 +194,53 @@ func omitRecoveryCopies(copyPaths []string, documents []*workload.Document) []st
 	return copyPaths
 }
 
-// readFinalVersions reads documents in their checkers or in reader, and returns their versions by path on the first machine.
-func (e *Environment) readFinalVersions(ctx context.Context, reader *workload.Office, documents []*workload.Document) (map[string]int, error) {
-	byOffice := map[*workload.Office][]*workload.Document{}
-	for _, d := range documents {
-		if o := cmp.Or(d.Checker, reader); !o.IsRemote {
-			byOffice[o] = append(byOffice[o], d)
+// finalState is what the read-back has found.
+type finalState struct {
+	Versions  map[string]int  // by path
+	CopyPaths map[string]bool // of the conflict copies
+}
+
+// readBack reads each office's documents and lists their directories. The first machine gets the results of all.
+func (e *Environment) readBack(ctx context.Context, documents map[*workload.Office][]*workload.Document) (finalState, error) {
+	var mutex sync.Mutex // guards found and isListed
+	found, isListed := finalState{map[string]int{}, map[string]bool{}}, map[string]bool{}
+	checkDocument := func(o *workload.Office, d *workload.Document) {
+		result, err := d.ReadWith(o, workload.MountClient(o.Mount))
+		if e.RecordError("check "+d.Path, err) {
+			result.Version = workload.UnknownVersion
+		}
+		directory := filepath.Dir(d.Path)
+		mutex.Lock()
+		wasListed := isListed[directory]
+		found.Versions[d.Path], isListed[directory] = result.Version, true
+		if mutex.Unlock(); wasListed {
+			return
+		}
+		entries, err := os.ReadDir(o.GetPath(directory))
+		e.RecordError("list "+directory, err)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries {
+			if strings.Contains(entry.Name(), "(conflict") {
+				found.CopyPaths[filepath.Join(directory, entry.Name())] = true
+			}
 		}
 	}
-	var mutex sync.Mutex
-	versions := map[string]int{}
-	readInOffice := func(o *workload.Office) error {
-		return RunForEach(ctx, byOffice[o], TreeConcurrency, func(d *workload.Document) error {
-			result, err := d.ReadWith(o, workload.MountClient(o.Mount))
-			if e.RecordError("check "+d.Path, err) {
-				result.Version = workload.UnknownVersion
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			versions[d.Path] = result.Version
-			return nil
-		})
-	}
 	err := e.MeasurePhase("check: read back", func(p *Phase) error {
-		return RunForEach(ctx, slices.Collect(maps.Keys(byOffice)), len(byOffice), func(o *workload.Office) error {
-			defer p.Finish("%s", describeWork(o, byOffice[o]))
-			return readInOffice(o)
+		return RunForEach(ctx, slices.Collect(maps.Keys(documents)), len(documents), func(o *workload.Office) error {
+			defer p.Finish("%s", describeWork(o, documents[o]))
+			return RunForEach(ctx, documents[o], TreeConcurrency, func(d *workload.Document) error { checkDocument(o, d); return nil })
 		})
 	})
 	if err != nil {
-		return nil, err
+		return found, err
 	}
-	parts, err := group.Gather(e.Group, "read the final versions", versions)
+	parts, err := group.Gather(e.Group, "read the final versions", found)
 	for _, part := range parts {
-		maps.Copy(versions, part)
+		maps.Copy(found.Versions, part.Versions)
+		maps.Copy(found.CopyPaths, part.CopyPaths)
 	}
-	return versions, err
+	return found, err
 }
 
 // NewLargeDocuments returns LargeUploadCount documents.

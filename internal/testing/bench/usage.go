@@ -170,19 +170,17 @@ func (e *Environment) AddProcessUsage(prefix string, u Usage, roles ...string) {
 	e.AddMetric(prefix+"hub CPU per office", ComputeDistribution(u.SelectProcesses(RoleHub), u.computeCPUPercent).sum/float64(len(u.Links)), "% of a core")
 }
 
-// AddLoad reports how close the links, processes and machines were to saturation.
-func (e *Environment) AddLoad(u Usage) {
+// AddLoad reports how close the links of offices, the processes and the machines were to saturation.
+func (e *Environment) AddLoad(u Usage, offices []*workload.Office) {
 	e.addMachineLoads(u.Machines)
-	percentPerByte := 100 * 8 / float64(OfficeBitsPerSecond) / u.Elapsed.Seconds()
-	for _, direction := range []struct {
-		name       string
-		getPercent func(linkUsage) float64
-	}{
-		{"down", func(link linkUsage) float64 { return percentPerByte * float64(link.BytesDown) }},
-		{"up", func(link linkUsage) float64 { return percentPerByte * float64(link.BytesUp) }},
-	} {
-		d := ComputeDistribution(u.Links, direction.getPercent)
-		e.AddRow(fmt.Sprintf("%d links, %% of %s", len(u.Links), FormatRate(OfficeBitsPerSecond)), loadColumns, d.newRow(direction.name, d.sum))
+	downPercents, upPercents := map[string]float64{}, map[string]float64{}
+	for _, o := range offices {
+		downPercents[o.Name] = 100 * o.ComputeLinkTime(u.Links[o.Name].BytesDown).Seconds() / u.Elapsed.Seconds()
+		upPercents[o.Name] = 100 * o.ComputeLinkTime(u.Links[o.Name].BytesUp).Seconds() / u.Elapsed.Seconds()
+	}
+	for index, percents := range []map[string]float64{downPercents, upPercents} {
+		d := ComputeDistribution(percents, func(percent float64) float64 { return percent })
+		e.AddRow(fmt.Sprintf("%d links, %% busy", len(offices)), loadColumns, d.newRow([]string{"down", "up"}[index], d.sum))
 	}
 	e.AddProcessUsage("", u, RolePrimary, RoleHub)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"leasefs/internal/dev/devcluster"
-	"leasefs/internal/testing/bench"
 	"leasefs/internal/testing/bench/group"
 	"leasefs/internal/testing/bench/workload"
 )
@@ -62,12 +61,16 @@ type linkSample struct{ time, busyTime time.Duration }
 // linkHistory holds the samples of one downlink, in order.
 type linkHistory struct {
 	samples    []linkSample
+	link       workload.Office
 	hasHeaders bool // the counter includes packet headers
 }
 
 // sampleLinks returns the history of this machine's downlinks until ctx is cancelled, by office name.
 func (r *peakRun) sampleLinks(ctx context.Context) map[string]linkHistory {
-	histories, link := map[string]linkHistory{}, workload.Office{BitsPerSecond: bench.OfficeBitsPerSecond}
+	histories := map[string]linkHistory{}
+	for index, o := range r.offices {
+		histories[o.Name] = linkHistory{link: workload.Office{BitsPerSecond: r.scenario.getLinkRate(index)}}
+	}
 	for group.SleepUntil(ctx, time.Now().Add(linkSampleInterval)) == nil {
 		response, err := devcluster.Send(ctx, r.cluster.Directory, devcluster.Request{Action: devcluster.ActionStatus})
 		if err != nil {
@@ -77,8 +80,10 @@ func (r *peakRun) sampleLinks(ctx context.Context) map[string]linkHistory {
 			break
 		}
 		for _, o := range response.Status.Offices {
-			sample := linkSample{time.Since(r.startTime), link.ComputeLinkTime(int64(o.WANBytesDown))}
-			histories[o.Name] = linkHistory{append(histories[o.Name].samples, sample), o.UsesPackets}
+			if h, hasTraffic := histories[o.Name]; hasTraffic {
+				sample := linkSample{time.Since(r.startTime), h.link.ComputeLinkTime(int64(o.WANBytesDown))}
+				histories[o.Name] = linkHistory{append(h.samples, sample), h.link, o.UsesPackets}
+			}
 		}
 	}
 	return histories
@@ -104,7 +109,7 @@ func (h linkHistory) splitOpen(o outcome, cachedReadTime time.Duration) (b break
 	if o.UnseenBytes == 0 {
 		return breakdown{partLease: o.OpenTime, partDisk: readTime}
 	}
-	ownTime := (&workload.Office{BitsPerSecond: bench.OfficeBitsPerSecond}).ComputeLinkTime(o.UnseenBytes)
+	ownTime := h.link.ComputeLinkTime(o.UnseenBytes)
 	if h.hasHeaders {
 		ownTime += ownTime * packetHeaderBytes / packetPayloadBytes
 	}
@@ -117,7 +122,7 @@ func (h linkHistory) splitOpen(o outcome, cachedReadTime time.Duration) (b break
 	}
 	b[partLease], b[partQueue], b[partTransfer] = o.OpenTime-ownInCall, busyInRead-ownInRead, ownInCall+ownInRead-b[partHeaders]
 	// The reads of downloaded bytes overlap the download, except for the last block.
-	downloadedBytes := b[partTransfer].Seconds() * bench.OfficeBitsPerSecond / 8
+	downloadedBytes := b[partTransfer].Seconds() * float64(h.link.BitsPerSecond) / 8
 	localFraction := min(1, (float64(o.FileBytes+workload.BlockBytes)-downloadedBytes)/float64(o.FileBytes))
 	idleTime := readTime - busyInRead
 	b[partDisk] = min(idleTime, time.Duration(localFraction*float64(cachedReadTime)))

@@ -76,7 +76,12 @@ func (r *peakRun) prepareDisturbances(ctx context.Context) error {
 	}
 	for _, victim := range r.scenario.Victims {
 		r.env.AddParameter("failure", "a %s node, after %s", victim, r.getFailureTime(victim))
-		r.addDisturbance(r.getFailureTime(victim), func(ctx context.Context) error { return r.killVictim(ctx, victim) })
+		r.addDisturbance(r.getFailureTime(victim), func(ctx context.Context) error {
+			if err := r.killVictim(ctx, victim); err != nil || victim != VictimFiler {
+				return err
+			}
+			return r.reconnectHeadUsers(ctx)
+		})
 	}
 	return nil
 }

@@ -32,18 +32,21 @@ func TestIdealServesTheShortestDownloadFirst(t *testing.T) {
 		{time: 3 * time.Second, file: shared, isWrite: true},
 		{time: 4 * time.Second, file: shared, isWrite: true, officeIndex: 1},
 	}}
-	rtts := []time.Duration{100 * millisecond, 250 * millisecond}
+	links := []workload.Office{{Rtt: 100 * millisecond, BitsPerSecond: bench.OfficeBitsPerSecond}, {Rtt: 250 * millisecond, BitsPerSecond: bench.OfficeBitsPerSecond}}
 	require.Equal(t, []idealOpen{
 		{1300 * millisecond, 300 * millisecond}, {300 * millisecond, 100 * millisecond},
 		{350 * millisecond, 340 * millisecond}, {0, 0}, {350 * millisecond, 350 * millisecond},
-	}, computeIdeal(s, rtts, meanBytes))
+	}, computeIdeal(s, links, meanBytes))
+
+	fastLinks := []workload.Office{{Rtt: 100 * millisecond, BitsPerSecond: 10 * bench.OfficeBitsPerSecond}, links[1]}
+	require.Equal(t, idealOpen{200 * millisecond, 100 * millisecond}, computeIdeal(s, fastLinks, meanBytes)[0])
 
 	s.previousDay = []arrival{{file: newFile(1, 10)}}
-	require.Equal(t, idealOpen{350 * millisecond, 350 * millisecond}, computeIdeal(s, rtts, meanBytes)[2], "the project is cached")
+	require.Equal(t, idealOpen{350 * millisecond, 350 * millisecond}, computeIdeal(s, links, meanBytes)[2], "the project is cached")
 }
 
 func TestBreakdownFollowsTheLinkCounter(t *testing.T) {
-	history := linkHistory{samples: []linkSample{
+	history := linkHistory{link: workload.Office{BitsPerSecond: bench.OfficeBitsPerSecond}, samples: []linkSample{
 		{0, 0}, {300 * millisecond, 0}, // idle
 		{500 * millisecond, 50 * millisecond},   // a quarter of the rate
 		{1000 * millisecond, 550 * millisecond}, // the full rate

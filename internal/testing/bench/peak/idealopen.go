@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"leasefs/internal/testing/bench"
 	"leasefs/internal/testing/bench/group"
 	"leasefs/internal/testing/bench/workload"
 )
@@ -27,7 +26,7 @@ type idealDownload struct {
 // has used, and otherwise also the last writer's round trip. A file that the office lacks starts to arrive one
 // round trip after its first open, on a downlink that serves the shortest remaining download first. An office
 // has the files that it created, and every file of the projects that it used on the previous day.
-func computeIdeal(s *schedule, rtts []time.Duration, meanBytes int64) []idealOpen {
+func computeIdeal(s *schedule, links []workload.Office, meanBytes int64) []idealOpen {
 	type officeFile struct {
 		officeIndex int
 		file        *plannedFile
@@ -36,7 +35,6 @@ func computeIdeal(s *schedule, rtts []time.Duration, meanBytes int64) []idealOpe
 		officeIndex int
 		path        string
 	}
-	link := workload.Office{BitsPerSecond: bench.OfficeBitsPerSecond}
 	lastWriters, isCurrent := map[*plannedFile]int{}, map[officeProject]bool{}
 	for _, file := range s.files {
 		lastWriters[file] = file.ownerIndex
@@ -46,17 +44,18 @@ func computeIdeal(s *schedule, rtts []time.Duration, meanBytes int64) []idealOpe
 			lastWriters[a.file] = a.officeIndex
 		}
 	}
-	opens, downloads, queues := make([]idealOpen, len(s.arrivals)), map[officeFile]*idealDownload{}, make([][]*idealDownload, len(rtts))
+	opens, downloads, queues := make([]idealOpen, len(s.arrivals)), map[officeFile]*idealDownload{}, make([][]*idealDownload, len(links))
 	for index, a := range s.arrivals {
+		link := &links[a.officeIndex]
 		if writer := lastWriters[a.file]; a.isWrite && writer != a.officeIndex {
-			if opens[index].absoluteTime = rtts[a.officeIndex]; writer != archiveOwner {
-				opens[index].absoluteTime += rtts[writer]
+			if opens[index].absoluteTime = link.Rtt; writer != archiveOwner {
+				opens[index].absoluteTime += links[writer].Rtt
 			}
 			lastWriters[a.file] = a.officeIndex
 		}
 		key := officeFile{a.officeIndex, a.file}
 		if downloads[key] == nil && a.file.ownerIndex != a.officeIndex && !isCurrent[officeProject{a.officeIndex, a.file.projectPath}] {
-			downloads[key] = &idealDownload{releaseTime: a.time + rtts[a.officeIndex], remainingTime: link.ComputeLinkTime(a.file.computeSize(meanBytes))}
+			downloads[key] = &idealDownload{releaseTime: a.time + link.Rtt, remainingTime: link.ComputeLinkTime(a.file.computeSize(meanBytes))}
 			queues[a.officeIndex] = append(queues[a.officeIndex], downloads[key])
 		}
 	}
@@ -68,7 +67,7 @@ func computeIdeal(s *schedule, rtts []time.Duration, meanBytes int64) []idealOpe
 		open.waitTime = open.absoluteTime
 		if download := downloads[officeFile{a.officeIndex, a.file}]; download != nil && download.endTime > a.time {
 			open.absoluteTime = max(open.absoluteTime, download.endTime-a.time)
-			open.waitTime = max(0, open.absoluteTime-link.ComputeLinkTime(a.file.computeSize(meanBytes)))
+			open.waitTime = max(0, open.absoluteTime-links[a.officeIndex].ComputeLinkTime(a.file.computeSize(meanBytes)))
 		}
 	}
 	return opens

@@ -48,8 +48,11 @@ type MorningPeak struct {
 	OfficeCount    int
 	WriteOpenCount int
 	Duration       time.Duration
-	UserCount      int   // per office; above 1 it needs root
-	MeanBytes      int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
+	UserCount      int // per office; above 1 it needs root
+	// HeadUserCount and HeadMegabits, if not 0, are the users and the link rate in Mbit/s of the first office. If its
+	// filer fails, each of those users then reconnects at once.
+	HeadUserCount, HeadMegabits uint
+	MeanBytes                   int64 // 0 selects defaultMeanBytes, or less to keep the tree under maxTreeBytes
 	// LargestBytes, if not 0, is the size of one unseen file that is write-opened in the first third of the schedule.
 	LargestBytes int64
 	// UnopenedCount files lie beside each file of the shared projects and the archives. A prefetch of them is wasted.
@@ -184,7 +187,13 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 		return nil, err
 	}
 
-	if e.UserCount = p.UserCount; p.UserCount > 1 {
+	if e.UserCount = p.UserCount; e.Group.CountLocalFilers(0) > 0 {
+		e.UserCount = max(p.UserCount, p.countUsers(0))
+	}
+	if p.HeadUserCount > 0 || p.HeadMegabits > 0 {
+		e.AddParameter("head office", "%d users, %s", p.countUsers(0), bench.FormatRate(p.getLinkRate(0)))
+	}
+	if e.UserCount > 1 {
 		e.AddParameter("users", "%d per office", p.UserCount)
 		if err := e.AdmitUsers(); err != nil {
 			return nil, err
@@ -224,7 +233,7 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 	if err := r.prepareDisturbances(ctx); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.cluster.SetLinkRate(ctx, bench.OfficeBitsPerSecond, r.offices...), r.connectUsers(ctx)); err != nil {
+	if err := errors.Join(r.setLinkRates(ctx), r.connectUsers(ctx)); err != nil {
 		return nil, err
 	}
 	if err := r.warmUpLinks(ctx); err != nil {
@@ -236,6 +245,18 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 		}
 	}
 	return r, group.SleepUntil(ctx, earliestStartTime)
+}
+
+// getLinkRate returns an office's rate during the peak, in bit/s.
+func (p MorningPeak) getLinkRate(officeIndex int) int64 {
+	if officeIndex == 0 && p.HeadMegabits > 0 {
+		return int64(p.HeadMegabits) * bench.Megabit
+	}
+	return bench.OfficeBitsPerSecond
+}
+
+func (r *peakRun) setLinkRates(ctx context.Context) error {
+	return errors.Join(r.cluster.SetLinkRate(ctx, r.scenario.getLinkRate(0), r.offices[0]), r.cluster.SetLinkRate(ctx, bench.OfficeBitsPerSecond, r.offices[1:]...))
 }
 
 // describeWorkload adds the parameters to the report and returns the size of the tree.
@@ -387,7 +408,7 @@ func (r *peakRun) driveSchedule(ctx context.Context) error {
 		})
 		operations.Go(func() { r.runAsUser(a) })
 	}
-	isDrained, drainTimeout := make(chan struct{}), minDrainTimeout+r.offices[0].ComputeLinkTime(r.scenario.LargestBytes)
+	isDrained, drainTimeout := make(chan struct{}), minDrainTimeout+r.offices[1].ComputeLinkTime(r.scenario.LargestBytes)
 	go func() { operations.Wait(); close(isDrained) }()
 	select {
 	case <-isDrained:

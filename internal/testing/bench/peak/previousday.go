@@ -31,7 +31,7 @@ func (r *peakRun) runPreviousDay(ctx context.Context) (err error) {
 		r.scenario.PreviousDay, 100*saveFraction, bench.FormatRate(int64(r.scenario.NightMegabits)*bench.Megabit))
 	day := &peakRun{
 		env: r.env, cluster: r.cluster, offices: r.offices, arrivals: r.schedule.previousDay,
-		scenario: MorningPeak{UserCount: r.scenario.UserCount, Duration: r.scenario.PreviousDay + eveningTime},
+		scenario: MorningPeak{UserCount: r.scenario.UserCount, HeadUserCount: r.scenario.HeadUserCount, Duration: r.scenario.PreviousDay + eveningTime},
 	}
 	if day.startTime, err = r.env.Group.AgreeOnStartTime("start the previous day"); err != nil {
 		return err
@@ -57,7 +57,7 @@ func (r *peakRun) runPreviousDay(ctx context.Context) (err error) {
 			}
 		}
 	})
-	return r.cluster.SetLinkRate(ctx, bench.OfficeBitsPerSecond, r.offices...)
+	return r.setLinkRates(ctx)
 }
 
 func (r *peakRun) runNight(ctx context.Context) error {

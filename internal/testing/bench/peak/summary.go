@@ -73,13 +73,17 @@ func (r *peakRun) summarize(used bench.Usage) error {
 	if slices.Contains(r.scenario.Victims, VictimFiler) {
 		r.env.AddMetric("opens and edit sessions interrupted by the failover", float64(total.InterruptedCount), "")
 	}
-	r.env.AddLoad(used)
+	r.env.AddLoad(used, r.offices)
 	return nil
 }
 
 // addOutcomes returns the opens that count, which are all but the right refusals.
 func (r *peakRun) addOutcomes(outcomes []outcome, documents map[string]*workload.Document) []measuredOpen {
-	ideal := computeIdeal(r.schedule, bench.SpreadRTTs(r.scenario.OfficeCount), r.scenario.MeanBytes)
+	var links []workload.Office
+	for index, rtt := range bench.SpreadRTTs(r.scenario.OfficeCount) {
+		links = append(links, workload.Office{Rtt: rtt, BitsPerSecond: r.scenario.getLinkRate(index)})
+	}
+	ideal := computeIdeal(r.schedule, links, r.scenario.MeanBytes)
 	var readOpens, writeOpens []measuredOpen
 	inUseCount := 0
 	for _, o := range outcomes {
