@@ -94,10 +94,19 @@ func (i *instance) startDaemons(ctx context.Context, prepared *instance) error {
 	if err := i.startDaemon("smbd"); err != nil {
 		return err
 	}
-	if err := i.waitUntilReady(ctx, func() error { return i.openShare(ctx) }); errors.Is(err, context.DeadlineExceeded) {
+	if err := i.waitUntilReady(ctx, func() error {
+		_ = i.raiseListenBacklog() // returning clients must not displace this logon; an error is reported below
+		return i.openShare(ctx)
+	}); errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w; the log of smbd ends with %q", err, i.readLogTail("smbd"))
-	} else if err != nil || !i.config.allowsCaching() {
+	} else if err != nil {
 		return err
+	}
+	if err := i.raiseListenBacklog(); err != nil {
+		i.config.Logger.Warn("cannot raise the listen backlog of smbd, so many simultaneous logons will be slow", "error", err)
+	}
+	if !i.config.allowsCaching() {
+		return nil
 	}
 	grants, err := openGrantTable(i.sandbox)
 	i.grants.Store(grants)
