@@ -99,6 +99,7 @@ type InspectRequest struct {
 	//	*InspectRequest_SettingsUnlessRevision
 	//	*InspectRequest_SubtreeUsage
 	//	*InspectRequest_ReadCounters
+	//	*InspectRequest_QuotaSums
 	Body          isInspectRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +250,15 @@ func (x *InspectRequest) GetReadCounters() *CounterQueryList {
 	return nil
 }
 
+func (x *InspectRequest) GetQuotaSums() *QuotaSumsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*InspectRequest_QuotaSums); ok {
+			return x.QuotaSums
+		}
+	}
+	return nil
+}
+
 type isInspectRequest_Body interface {
 	isInspectRequest_Body()
 }
@@ -301,6 +311,10 @@ type InspectRequest_ReadCounters struct {
 	ReadCounters *CounterQueryList `protobuf:"bytes,24,opt,name=read_counters,json=readCounters,proto3,oneof"` // only between hub nodes
 }
 
+type InspectRequest_QuotaSums struct {
+	QuotaSums *QuotaSumsRequest `protobuf:"bytes,25,opt,name=quota_sums,json=quotaSums,proto3,oneof"`
+}
+
 func (*InspectRequest_LocateDirectoryId) isInspectRequest_Body() {}
 
 func (*InspectRequest_Browse) isInspectRequest_Body() {}
@@ -324,6 +338,8 @@ func (*InspectRequest_SettingsUnlessRevision) isInspectRequest_Body() {}
 func (*InspectRequest_SubtreeUsage) isInspectRequest_Body() {}
 
 func (*InspectRequest_ReadCounters) isInspectRequest_Body() {}
+
+func (*InspectRequest_QuotaSums) isInspectRequest_Body() {}
 
 type ContentRangeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -447,6 +463,7 @@ type InspectResponse struct {
 	Settings        *FirmSettings    `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	SubtreeUsage    *SubtreeUsage    `protobuf:"bytes,23,opt,name=subtree_usage,json=subtreeUsage,proto3" json:"subtree_usage,omitempty"`
 	Counters        *CounterPage     `protobuf:"bytes,24,opt,name=counters,proto3" json:"counters,omitempty"`
+	QuotaSums       *QuotaSums       `protobuf:"bytes,25,opt,name=quota_sums,json=quotaSums,proto3" json:"quota_sums,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -575,6 +592,13 @@ func (x *InspectResponse) GetSubtreeUsage() *SubtreeUsage {
 func (x *InspectResponse) GetCounters() *CounterPage {
 	if x != nil {
 		return x.Counters
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetQuotaSums() *QuotaSums {
+	if x != nil {
+		return x.QuotaSums
 	}
 	return nil
 }
@@ -865,7 +889,7 @@ const file_inspect_proto_rawDesc = "" +
 	"ListFilter\x12\x16\n" +
 	"\x06within\x18\x01 \x01(\tR\x06within\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"\xce\x05\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\x8a\x06\n" +
 	"\x0eInspectRequest\x120\n" +
 	"\x13locate_directory_id\x18\x01 \x01(\tH\x00R\x11locateDirectoryId\x120\n" +
 	"\x06browse\x18\x02 \x01(\v2\x16.leasefs.BrowseRequestH\x00R\x06browse\x126\n" +
@@ -880,14 +904,16 @@ const file_inspect_proto_rawDesc = "" +
 	"listBursts\x12:\n" +
 	"\x18settings_unless_revision\x18\x16 \x01(\x03H\x00R\x16settingsUnlessRevision\x12C\n" +
 	"\rsubtree_usage\x18\x17 \x01(\v2\x1c.leasefs.SubtreeUsageRequestH\x00R\fsubtreeUsage\x12@\n" +
-	"\rread_counters\x18\x18 \x01(\v2\x19.leasefs.CounterQueryListH\x00R\freadCountersB\x06\n" +
+	"\rread_counters\x18\x18 \x01(\v2\x19.leasefs.CounterQueryListH\x00R\freadCounters\x12:\n" +
+	"\n" +
+	"quota_sums\x18\x19 \x01(\v2\x19.leasefs.QuotaSumsRequestH\x00R\tquotaSumsB\x06\n" +
 	"\x04body\"A\n" +
 	"\x10ContentRangeList\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.leasefs.ContentRangeR\x06ranges\"j\n" +
 	"\fContentRange\x12*\n" +
 	"\acontent\x18\x01 \x01(\v2\x10.leasefs.ContentR\acontent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"\xe1\x04\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\x94\x05\n" +
 	"\x0fInspectResponse\x12/\n" +
 	"\tancestors\x18\x01 \x03(\v2\x11.leasefs.AncestorR\tancestors\x12*\n" +
 	"\x05names\x18\x02 \x03(\v2\x14.leasefs.BrowsedNameR\x05names\x12\x18\n" +
@@ -903,7 +929,9 @@ const file_inspect_proto_rawDesc = "" +
 	"\x06bursts\x18\x15 \x03(\v2\x0e.leasefs.BurstR\x06bursts\x121\n" +
 	"\bsettings\x18\x16 \x01(\v2\x15.leasefs.FirmSettingsR\bsettings\x12:\n" +
 	"\rsubtree_usage\x18\x17 \x01(\v2\x15.leasefs.SubtreeUsageR\fsubtreeUsage\x120\n" +
-	"\bcounters\x18\x18 \x01(\v2\x14.leasefs.CounterPageR\bcounters\"A\n" +
+	"\bcounters\x18\x18 \x01(\v2\x14.leasefs.CounterPageR\bcounters\x121\n" +
+	"\n" +
+	"quota_sums\x18\x19 \x01(\v2\x12.leasefs.QuotaSumsR\tquotaSums\"A\n" +
 	"\x0eVersionRefList\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.leasefs.VersionRefR\bversions\"{\n" +
 	"\bAncestor\x12!\n" +
@@ -950,16 +978,18 @@ var file_inspect_proto_goTypes = []any{
 	(*ActivityRequest)(nil),     // 11: leasefs.ActivityRequest
 	(*SubtreeUsageRequest)(nil), // 12: leasefs.SubtreeUsageRequest
 	(*CounterQueryList)(nil),    // 13: leasefs.CounterQueryList
-	(*Content)(nil),             // 14: leasefs.Content
-	(*VersionLimits)(nil),       // 15: leasefs.VersionLimits
-	(*ActivityPage)(nil),        // 16: leasefs.ActivityPage
-	(*Burst)(nil),               // 17: leasefs.Burst
-	(*FirmSettings)(nil),        // 18: leasefs.FirmSettings
-	(*SubtreeUsage)(nil),        // 19: leasefs.SubtreeUsage
-	(*CounterPage)(nil),         // 20: leasefs.CounterPage
-	(*VersionRef)(nil),          // 21: leasefs.VersionRef
-	(*Inode)(nil),               // 22: leasefs.Inode
-	(*Entry)(nil),               // 23: leasefs.Entry
+	(*QuotaSumsRequest)(nil),    // 14: leasefs.QuotaSumsRequest
+	(*Content)(nil),             // 15: leasefs.Content
+	(*VersionLimits)(nil),       // 16: leasefs.VersionLimits
+	(*ActivityPage)(nil),        // 17: leasefs.ActivityPage
+	(*Burst)(nil),               // 18: leasefs.Burst
+	(*FirmSettings)(nil),        // 19: leasefs.FirmSettings
+	(*SubtreeUsage)(nil),        // 20: leasefs.SubtreeUsage
+	(*CounterPage)(nil),         // 21: leasefs.CounterPage
+	(*QuotaSums)(nil),           // 22: leasefs.QuotaSums
+	(*VersionRef)(nil),          // 23: leasefs.VersionRef
+	(*Inode)(nil),               // 24: leasefs.Inode
+	(*Entry)(nil),               // 25: leasefs.Entry
 }
 var file_inspect_proto_depIdxs = []int32{
 	7,  // 0: leasefs.InspectRequest.browse:type_name -> leasefs.BrowseRequest
@@ -970,27 +1000,29 @@ var file_inspect_proto_depIdxs = []int32{
 	11, // 5: leasefs.InspectRequest.activity:type_name -> leasefs.ActivityRequest
 	12, // 6: leasefs.InspectRequest.subtree_usage:type_name -> leasefs.SubtreeUsageRequest
 	13, // 7: leasefs.InspectRequest.read_counters:type_name -> leasefs.CounterQueryList
-	3,  // 8: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
-	14, // 9: leasefs.ContentRange.content:type_name -> leasefs.Content
-	6,  // 10: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
-	8,  // 11: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
-	15, // 12: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
-	10, // 13: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
-	16, // 14: leasefs.InspectResponse.activity:type_name -> leasefs.ActivityPage
-	17, // 15: leasefs.InspectResponse.bursts:type_name -> leasefs.Burst
-	18, // 16: leasefs.InspectResponse.settings:type_name -> leasefs.FirmSettings
-	19, // 17: leasefs.InspectResponse.subtree_usage:type_name -> leasefs.SubtreeUsage
-	20, // 18: leasefs.InspectResponse.counters:type_name -> leasefs.CounterPage
-	21, // 19: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
-	22, // 20: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
-	10, // 21: leasefs.BrowseRequest.start:type_name -> leasefs.Key
-	23, // 22: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
-	23, // 23: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 8: leasefs.InspectRequest.quota_sums:type_name -> leasefs.QuotaSumsRequest
+	3,  // 9: leasefs.ContentRangeList.ranges:type_name -> leasefs.ContentRange
+	15, // 10: leasefs.ContentRange.content:type_name -> leasefs.Content
+	6,  // 11: leasefs.InspectResponse.ancestors:type_name -> leasefs.Ancestor
+	8,  // 12: leasefs.InspectResponse.names:type_name -> leasefs.BrowsedName
+	16, // 13: leasefs.InspectResponse.limits:type_name -> leasefs.VersionLimits
+	10, // 14: leasefs.InspectResponse.listed_copy:type_name -> leasefs.Key
+	17, // 15: leasefs.InspectResponse.activity:type_name -> leasefs.ActivityPage
+	18, // 16: leasefs.InspectResponse.bursts:type_name -> leasefs.Burst
+	19, // 17: leasefs.InspectResponse.settings:type_name -> leasefs.FirmSettings
+	20, // 18: leasefs.InspectResponse.subtree_usage:type_name -> leasefs.SubtreeUsage
+	21, // 19: leasefs.InspectResponse.counters:type_name -> leasefs.CounterPage
+	22, // 20: leasefs.InspectResponse.quota_sums:type_name -> leasefs.QuotaSums
+	23, // 21: leasefs.VersionRefList.versions:type_name -> leasefs.VersionRef
+	24, // 22: leasefs.Ancestor.permissions:type_name -> leasefs.Inode
+	10, // 23: leasefs.BrowseRequest.start:type_name -> leasefs.Key
+	25, // 24: leasefs.BrowsedName.latest:type_name -> leasefs.Entry
+	25, // 25: leasefs.BrowsedName.deletion:type_name -> leasefs.Entry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_inspect_proto_init() }
@@ -1018,6 +1050,7 @@ func file_inspect_proto_init() {
 		(*InspectRequest_SettingsUnlessRevision)(nil),
 		(*InspectRequest_SubtreeUsage)(nil),
 		(*InspectRequest_ReadCounters)(nil),
+		(*InspectRequest_QuotaSums)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

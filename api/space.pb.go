@@ -548,6 +548,187 @@ func (x *CounterPage) GetIsRebuilding() bool {
 	return false
 }
 
+type QuotaSumsRequest struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	SettingsRevision    int64                  `protobuf:"varint,1,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"` // the sums of earlier settings are outdated
+	IncludesDirectories bool                   `protobuf:"varint,2,opt,name=includes_directories,json=includesDirectories,proto3" json:"includes_directories,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *QuotaSumsRequest) Reset() {
+	*x = QuotaSumsRequest{}
+	mi := &file_space_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaSumsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaSumsRequest) ProtoMessage() {}
+
+func (x *QuotaSumsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_space_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaSumsRequest.ProtoReflect.Descriptor instead.
+func (*QuotaSumsRequest) Descriptor() ([]byte, []int) {
+	return file_space_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QuotaSumsRequest) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *QuotaSumsRequest) GetIncludesDirectories() bool {
+	if x != nil {
+		return x.IncludesDirectories
+	}
+	return false
+}
+
+// QuotaSums has the committed bytes beneath the quotas of one revision of the settings, in their order.
+type QuotaSums struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SettingsRevision int64                  `protobuf:"varint,1,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	CurrentBytes     []int64                `protobuf:"varint,2,rep,packed,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
+	Age              int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"` // nanoseconds since the hub began to read them
+	Directories      []*LocatedDirectory    `protobuf:"bytes,4,rep,name=directories,proto3" json:"directories,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *QuotaSums) Reset() {
+	*x = QuotaSums{}
+	mi := &file_space_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaSums) ProtoMessage() {}
+
+func (x *QuotaSums) ProtoReflect() protoreflect.Message {
+	mi := &file_space_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaSums.ProtoReflect.Descriptor instead.
+func (*QuotaSums) Descriptor() ([]byte, []int) {
+	return file_space_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *QuotaSums) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *QuotaSums) GetCurrentBytes() []int64 {
+	if x != nil {
+		return x.CurrentBytes
+	}
+	return nil
+}
+
+func (x *QuotaSums) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *QuotaSums) GetDirectories() []*LocatedDirectory {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+type LocatedDirectory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryId   string                 `protobuf:"bytes,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	IsRemoved     bool                   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocatedDirectory) Reset() {
+	*x = LocatedDirectory{}
+	mi := &file_space_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocatedDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocatedDirectory) ProtoMessage() {}
+
+func (x *LocatedDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_space_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocatedDirectory.ProtoReflect.Descriptor instead.
+func (*LocatedDirectory) Descriptor() ([]byte, []int) {
+	return file_space_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LocatedDirectory) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
+}
+
+func (x *LocatedDirectory) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LocatedDirectory) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 var File_space_proto protoreflect.FileDescriptor
 
 const file_space_proto_rawDesc = "" +
@@ -588,7 +769,20 @@ const file_space_proto_rawDesc = "" +
 	"\tis_former\x18\x03 \x01(\bR\bisFormer\"p\n" +
 	"\vCounterPage\x12<\n" +
 	"\vdirectories\x18\x01 \x03(\v2\x1a.leasefs.DirectoryCountersR\vdirectories\x12#\n" +
-	"\ris_rebuilding\x18\x02 \x01(\bR\fisRebuildingB\rZ\vleasefs/apib\x06proto3"
+	"\ris_rebuilding\x18\x02 \x01(\bR\fisRebuilding\"r\n" +
+	"\x10QuotaSumsRequest\x12+\n" +
+	"\x11settings_revision\x18\x01 \x01(\x03R\x10settingsRevision\x121\n" +
+	"\x14includes_directories\x18\x02 \x01(\bR\x13includesDirectories\"\xac\x01\n" +
+	"\tQuotaSums\x12+\n" +
+	"\x11settings_revision\x18\x01 \x01(\x03R\x10settingsRevision\x12#\n" +
+	"\rcurrent_bytes\x18\x02 \x03(\x03R\fcurrentBytes\x12\x10\n" +
+	"\x03age\x18\x03 \x01(\x03R\x03age\x12;\n" +
+	"\vdirectories\x18\x04 \x03(\v2\x19.leasefs.LocatedDirectoryR\vdirectories\"h\n" +
+	"\x10LocatedDirectory\x12!\n" +
+	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemovedB\rZ\vleasefs/apib\x06proto3"
 
 var (
 	file_space_proto_rawDescOnce sync.Once
@@ -602,7 +796,7 @@ func file_space_proto_rawDescGZIP() []byte {
 	return file_space_proto_rawDescData
 }
 
-var file_space_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_space_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_space_proto_goTypes = []any{
 	(*SpaceUsage)(nil),          // 0: leasefs.SpaceUsage
 	(*SubtreeUsageRequest)(nil), // 1: leasefs.SubtreeUsageRequest
@@ -613,21 +807,25 @@ var file_space_proto_goTypes = []any{
 	(*DirectoryCounters)(nil),   // 6: leasefs.DirectoryCounters
 	(*CountedSubdirectory)(nil), // 7: leasefs.CountedSubdirectory
 	(*CounterPage)(nil),         // 8: leasefs.CounterPage
+	(*QuotaSumsRequest)(nil),    // 9: leasefs.QuotaSumsRequest
+	(*QuotaSums)(nil),           // 10: leasefs.QuotaSums
+	(*LocatedDirectory)(nil),    // 11: leasefs.LocatedDirectory
 }
 var file_space_proto_depIdxs = []int32{
-	0, // 0: leasefs.SubtreeUsage.total:type_name -> leasefs.SpaceUsage
-	0, // 1: leasefs.SubtreeUsage.own:type_name -> leasefs.SpaceUsage
-	3, // 2: leasefs.SubtreeUsage.subdirectories:type_name -> leasefs.SubdirectoryUsage
-	0, // 3: leasefs.SubdirectoryUsage.total:type_name -> leasefs.SpaceUsage
-	4, // 4: leasefs.CounterQueryList.queries:type_name -> leasefs.CounterQuery
-	0, // 5: leasefs.DirectoryCounters.files:type_name -> leasefs.SpaceUsage
-	7, // 6: leasefs.DirectoryCounters.subdirectories:type_name -> leasefs.CountedSubdirectory
-	6, // 7: leasefs.CounterPage.directories:type_name -> leasefs.DirectoryCounters
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: leasefs.SubtreeUsage.total:type_name -> leasefs.SpaceUsage
+	0,  // 1: leasefs.SubtreeUsage.own:type_name -> leasefs.SpaceUsage
+	3,  // 2: leasefs.SubtreeUsage.subdirectories:type_name -> leasefs.SubdirectoryUsage
+	0,  // 3: leasefs.SubdirectoryUsage.total:type_name -> leasefs.SpaceUsage
+	4,  // 4: leasefs.CounterQueryList.queries:type_name -> leasefs.CounterQuery
+	0,  // 5: leasefs.DirectoryCounters.files:type_name -> leasefs.SpaceUsage
+	7,  // 6: leasefs.DirectoryCounters.subdirectories:type_name -> leasefs.CountedSubdirectory
+	6,  // 7: leasefs.CounterPage.directories:type_name -> leasefs.DirectoryCounters
+	11, // 8: leasefs.QuotaSums.directories:type_name -> leasefs.LocatedDirectory
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_space_proto_init() }
@@ -641,7 +839,7 @@ func file_space_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_space_proto_rawDesc), len(file_space_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,14 +38,20 @@ The settings are one record, which limits the firm to about 2,000 snapshots. Mor
 
 ## Quotas
 
-They are not built. This design keeps the hub out of opens and saves:
+The settings hold a directory ID and a limit. The hub never checks a commit, so it cannot refuse an acknowledged save or a conflict copy. The filer refuses before the bytes are written,
+in a wrapper of the core's calls. Without a quota that costs one atomic load. With any quota, a write takes the core's mutex once more and walks its ancestors.
 
-1. The firm's settings hold a directory ID and a limit of current bytes. History does not count, because a user cannot free it.
-2. One hub node adds up each limited subtree every 10 s, and stores the sums beside the limits. Filers poll them with the settings, and keep them on disk.
-3. A wrapper of the filer's file system, like `edge/userblock`, knows the limited ancestors of a node. It adds the office's growth since the last sum, and answers `statfs` with the rest, which Samba reports as free space.
-4. It refuses with `ENOSPC` a creation, a write beyond the size at the open, and a move into the directory. It never refuses `close`, `fsync` or a rename within the directory, and the hub never checks a commit.
-   So no acknowledged save and no conflict copy is refused.
-5. During an outage, a document with an edit session and that session's temporary files are exempt. The wrapper needs that fact from `edge/edits`, and it is the part with the most risk: a save by rename briefly needs the document's size twice.
-6. Each office can use the whole remainder until the next sum, or throughout its outage. N cut-off offices can therefore exceed the limit by N times the space that was free at their last contact, plus the growth of their open documents.
+| How an office knows the usage | Outcome |
+|---|---|
+| The hub stores sums in the settings every 10 s | The first design, not built. Each sum would be a Raft entry, a new revision for every filer's disk, and a race with each administrator's change. |
+| The last sum plus the office's growth since | Not built. The office cannot tell which of its saves a sum has. A 600 MB save under a 1 GB quota counts twice for seconds, and the next write is refused wrongly. |
+| The last sum plus the uncommitted records | Not built. A save that commits after the sum counts not at all, so a fast office passes any limit. |
+| **A running estimate, clamped by each sum** | Chosen. The office samples its uncommitted growth before and after a sum. That gives a range, and only an estimate outside it moves. |
 
-Step 2 reads every directory of the subtree, so a quota on a root with millions of directories needs incremental sums first. A move of a directory into a limited one needs its sum from the hub.
+The estimate is exact while one office writes, and a charge that the wrapper misses, such as a restore, is corrected by the next sums. A record whose directory is not in memory widens the range.
+The estimate is a record of the pair, so a failover in an outage loses at most 2 s of growth. Hub nodes read the sums on request, for all quotas together, and spend at most a twentieth of the time on that.
+A quota on a root with millions of directories therefore follows other offices slowly. That has not been timed, and would need incremental sums.
+
+A refused write fails its save like a full disk. Only returning the error would have let the following `close` make half a file the head.
+Creations are not refused, as first designed: they take no bytes, and a refused owner file makes a document read-only for the user who wants to shrink it.
+An office notices an outage only after 5 s. So before it refuses the save of a document, it waits for the answer to a new heartbeat, which costs a refused call one round trip.

@@ -75,6 +75,7 @@ type Node struct {
 	archivers      []*archive.Archiver // by group; nil without Config.Objects
 	tasks          *taskTracker
 	bursts         burstList
+	quotaSums      quotaSumCache
 	archivedFloors sync.Map // by office: the last floorRound that is known to be archived
 	// collectionGeneration is the highest that a shard has reported.
 	collectionGeneration atomic.Uint64

@@ -63,7 +63,7 @@ func (v *validator) checkInspect(request *api.InspectRequest) {
 	case *api.InspectRequest_SubtreeUsage:
 		v.checkID("directory_id", body.SubtreeUsage.GetDirectoryId())
 		v.checkCount("limit", int(body.SubtreeUsage.GetLimit()), 1, maxLimit)
-	case *api.InspectRequest_ListBursts, *api.InspectRequest_SettingsUnlessRevision:
+	case *api.InspectRequest_ListBursts, *api.InspectRequest_SettingsUnlessRevision, *api.InspectRequest_QuotaSums:
 	default:
 		v.require(false, "the inspection has no body that an office may send")
 	}
@@ -82,6 +82,8 @@ func (n *Node) inspectTree(requester *api.Requester, request *api.InspectRequest
 		return n.listActivity(requester, body.Activity)
 	case *api.InspectRequest_SubtreeUsage:
 		return n.sumUsage(requester, body.SubtreeUsage)
+	case *api.InspectRequest_QuotaSums:
+		return n.readQuotaSums(requester, body.QuotaSums)
 	case *api.InspectRequest_ListBursts:
 		return &api.HubResponse{Inspect: &api.InspectResponse{Bursts: n.ListBursts()}}, nil
 	case *api.InspectRequest_LocateDirectoryId:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"leasefs/api"
-	"leasefs/internal/hub/state"
 )
 
 const (
@@ -56,8 +55,8 @@ func (n *Node) listSnapshots(requester *api.Requester, directoryID string) (*api
 
 // listNamedSeconds returns the times of the newest named snapshots of a directory and of its ancestors, and then of its subdirectories.
 func (n *Node) listNamedSeconds(requester *api.Requester, directoryID string) (seconds []int64, err *api.HubError) {
-	response, err := n.router.Call(newForward(state.SettingsShard, requester, newInspection(&api.InspectRequest{Body: &api.InspectRequest_SettingsUnlessRevision{}})), pathTimeout)
-	snapshots := response.GetResponse().GetInspect().GetSettings().GetSnapshots()
+	settings, err := n.readSettings(requester)
+	snapshots := settings.GetSnapshots()
 	if err != nil || len(snapshots) == 0 {
 		return nil, err
 	}

@@ -29,6 +29,23 @@ type usageSum struct {
 	result *api.SubtreeUsage
 }
 
+func (n *Node) newUsageSum() *usageSum {
+	return &usageSum{node: n, stacks: make([][]pendingQuery, n.config.ShardCount), result: &api.SubtreeUsage{Total: &api.SpaceUsage{}, Own: &api.SpaceUsage{}}}
+}
+
+func (s *usageSum) readAllCounters(requester *api.Requester, timeout time.Duration) *api.HubError {
+	deadline := s.node.config.Scheduler.Now() + timeout
+	for slices.ContainsFunc(s.stacks, func(stack []pendingQuery) bool { return len(stack) > 0 }) {
+		if s.node.config.Scheduler.Now() >= deadline {
+			return state.NewError(api.HubError_INVALID, "the hub could not add up its directories within %s; ask for a subdirectory", timeout)
+		}
+		if err := s.readCounters(requester); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *usageSum) pushQuery(query *api.CounterQuery, sum *api.SpaceUsage) {
 	shard := s.node.selectShard(query.DirectoryId)
 	s.stacks[shard] = append(s.stacks[shard], pendingQuery{query, sum})
@@ -89,17 +106,11 @@ func (s *usageSum) addCounters(pending pendingQuery, counters *api.DirectoryCoun
 
 // sumUsage is no snapshot: a directory that moves meanwhile may count twice or not at all.
 func (n *Node) sumUsage(requester *api.Requester, request *api.SubtreeUsageRequest) (*api.HubResponse, *api.HubError) {
-	result := &api.SubtreeUsage{Total: &api.SpaceUsage{}, Own: &api.SpaceUsage{}}
-	sum := usageSum{node: n, stacks: make([][]pendingQuery, n.config.ShardCount), result: result}
+	sum := n.newUsageSum()
+	result := sum.result
 	sum.pushQuery(&api.CounterQuery{DirectoryId: request.DirectoryId, IncludesSpellings: true}, result.Own)
-	deadline := n.config.Scheduler.Now() + usageTimeout
-	for slices.ContainsFunc(sum.stacks, func(stack []pendingQuery) bool { return len(stack) > 0 }) {
-		if n.config.Scheduler.Now() >= deadline {
-			return nil, state.NewError(api.HubError_INVALID, "the hub could not add up its directories within %s; ask for a subdirectory", usageTimeout)
-		}
-		if err := sum.readCounters(requester); err != nil {
-			return nil, err
-		}
+	if err := sum.readAllCounters(requester, usageTimeout); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(result.Subdirectories, func(first, second *api.SubdirectoryUsage) int {
 		return cmp.Or(cmp.Compare(second.Total.CurrentBytes+second.Total.HistoricalBytes, first.Total.CurrentBytes+first.Total.HistoricalBytes),

@@ -245,6 +245,10 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 	case *api.HubRequest_StoreSettings:
 		v.checkCount("the settings' size in bytes", proto.Size(body.StoreSettings), 0, maxSettingsBytes)
 		v.checkCount("the number of profiles", len(body.StoreSettings.GetProfiles()), 0, profile.MaxStoredCount)
+		for _, quota := range body.StoreSettings.GetQuotas() {
+			v.checkID("the directory_id of a quota", quota.GetDirectoryId())
+			v.require(quota.GetLimitBytes() > 0, "the limit_bytes of a quota is not positive")
+		}
 	case *api.HubRequest_ReportUsage:
 		v.checkID("machine", body.ReportUsage.Machine)
 		v.checkCount("the number of bases", len(body.ReportUsage.Bases), 0, maxListItems)

@@ -118,6 +118,7 @@ func (e *edge) newConsole(password string, history *report.History, reports api.
 		URL: e.formatConsoleURL(), PartnerName: e.config.PartnerName, PartnerHost: partnerHost,
 		Office: e.config.Office, Node: e.config.Name, Password: password, Logger: e.logger, ListUsers: e.firm.ListUsers, BlockUser: e.firm.BlockUser,
 		ListSnapshots: e.firm.ListSnapshots, CreateSnapshot: e.createSnapshot, DeleteSnapshot: e.firm.DeleteSnapshot,
+		ListQuotas: e.firm.ListQuotas, SetQuota: e.setQuota, RemoveQuota: e.removeQuota,
 		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
 		ListReports: func(ctx context.Context) (*api.ListReportsResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout)

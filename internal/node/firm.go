@@ -25,6 +25,8 @@ func (e *edge) startFirmSettings() (err error) {
 		return err
 	}
 	e.runPeriodically(0, firm.RefreshInterval, func() { _ = e.firm.Refresh() }) // the status shows an outage or a full disk
+	e.runPeriodically(0, firm.RefreshInterval, e.refreshQuotas)
+	serveSettingsQuery(e.process, admin.ListQuotas, e.firm.ListQuotas)
 	serveSettingsQuery(e.process, admin.ListUsers, e.firm.ListUsers)
 	serveSettingsQuery(e.process, admin.ListProfiles, e.firm.ListProfiles)
 	admin.ListSnapshots.Handle(e.admin, func(_ context.Context, caller admin.Caller, request admin.SnapshotsRequest) (response admin.SnapshotsResponse, err error) {
@@ -61,6 +63,26 @@ func serveSettingsChange[Request, Response any](p *process, method admin.Method[
 
 func (e *edge) createSnapshot(client *filer.Client, request admin.SnapshotRequest) (admin.SnapshotChange, error) {
 	return e.firm.CreateSnapshot(request, client.PrepareSnapshot)
+}
+
+func (e *edge) refreshQuotas() {
+	if fileSystem := e.mounted.Load(); fileSystem != nil {
+		fileSystem.SetQuotas(e.firm.Settings())
+		_ = fileSystem.RefreshQuotas() // the status shows an outage
+	}
+}
+
+func (e *edge) setQuota(client *filer.Client, request admin.QuotaRequest) (admin.QuotaChange, error) {
+	defer e.refreshQuotas()
+	return e.firm.SetQuota(request, client.LocateCommittedDirectory)
+}
+
+func (e *edge) removeQuota(client *filer.Client, request admin.QuotaRequest) (admin.QuotaChange, error) {
+	if err := client.Caller().RequireAdministrator(); err != nil {
+		return admin.QuotaChange{}, err
+	}
+	defer e.refreshQuotas()
+	return e.firm.RemoveQuota(request)
 }
 
 func (e *edge) findUID(name string) (uid uint32, isKnown bool) {

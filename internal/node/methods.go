@@ -20,6 +20,8 @@ func (e *edge) serveFileMethods() {
 	handleMounted(e, admin.ListActivity, (*filer.Client).ListActivity)
 	handleMounted(e, admin.ReadUsage, (*filer.Client).ReadUsage)
 	handleChange(e, admin.CreateSnapshot, e.createSnapshot)
+	handleChange(e, admin.SetQuota, e.setQuota)
+	handleChange(e, admin.RemoveQuota, e.removeQuota)
 	handleChange(e, admin.Revert, (*filer.Client).Revert)
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)

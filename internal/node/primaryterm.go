@@ -72,6 +72,7 @@ func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error 
 	}
 	closeFileSystem := sync.OnceFunc(fileSystem.Close)
 	defer closeFileSystem()
+	fileSystem.SetQuotas(l.edge.firm.Settings())
 
 	l.mountMutex.Lock()
 	defer l.mountMutex.Unlock()

@@ -50,6 +50,7 @@ var productLayout = edgeLayout{
 		{"internal/edge/vfs/files", sequence},
 		{"internal/edge/vfs/sharing", sequence},
 		{"internal/edge/vfs/names", sequence},
+		{"internal/edge/vfs/quota", sequence},
 		{"internal/edge/vfs/manage", sequence},
 		{"internal/edge/vfs", sequence},
 	},

@@ -40,6 +40,7 @@ func TestFeatures(t *testing.T) {
 		"size": testOpenReportsNewSize, "browse": testBrowsingWhileEditing, "killed": testSambaKilledInMidWrite,
 		"local-acl": testLocalProgramsObeyACLs, "reset": testResetInMidWrite, "logoff": testLogoffInMidWrite,
 		"tree-disconnect": testTreeDisconnectInMidWrite, "terminated": testSambaTerminatedInMidWrite, "closed": testDisconnectAfterClose,
+		"quota": testQuota,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connectOffices(t, cluster.ForTest(t), name)) })
 	}

@@ -41,6 +41,9 @@ type Config struct {
 	ListSnapshots  func(admin.SnapshotsRequest) admin.SnapshotsResponse
 	CreateSnapshot func(*filer.Client, admin.SnapshotRequest) (admin.SnapshotChange, error)
 	DeleteSnapshot func(admin.SnapshotRequest) (admin.SnapshotChange, error)
+
+	ListQuotas            func() admin.QuotasResponse
+	SetQuota, RemoveQuota func(*filer.Client, admin.QuotaRequest) (admin.QuotaChange, error)
 }
 
 type console struct {
@@ -69,6 +72,8 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /activity.csv", c.exportActivity)
 	private.HandleFunc("POST /activity", c.revertChanges)
 	private.HandleFunc("GET /usage", c.showUsage)
+	private.HandleFunc("GET /quotas", c.showQuotas)
+	private.HandleFunc("POST /quotas", c.changeQuota)
 	private.HandleFunc("GET /snapshots", c.showSnapshots)
 	private.HandleFunc("POST /snapshots", c.changeSnapshot)
 	private.HandleFunc("GET /users", c.showUsers)

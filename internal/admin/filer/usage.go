@@ -71,11 +71,29 @@ func (c *Client) PrepareSnapshot(sharePath string) (spelledPath, directoryID str
 		return "", "", err
 	}
 	if err := c.view.WaitInSlices(snapshotCommitTimeout, c.view.FileSystem.WaitCommitted); err != nil {
-		return "", "", fmt.Errorf("no snapshot was created, because this office's saves are not committed yet: %w", err)
+		return "", "", fmt.Errorf("nothing was changed, because this office's saves are not committed yet: %w", err)
 	}
 	target, err := c.locateDirectory(sharePath) // its commit can give a new directory another ID
 	if err != nil {
 		return "", "", err
+	}
+	return target.Path, target.GetDirectoryID(), nil
+}
+
+// LocateCommittedDirectory is PrepareSnapshot, but waits for this office's saves only if the hub lacks the directory.
+func (c *Client) LocateCommittedDirectory(sharePath string) (spelledPath, directoryID string, err error) {
+	if err := c.view.Caller.RequireAdministrator(); err != nil {
+		return "", "", err
+	}
+	if err := c.view.CatchUp(); err != nil {
+		return "", "", err
+	}
+	target, err := c.locateDirectory(sharePath)
+	if err != nil {
+		return "", "", err
+	}
+	if label, err := c.view.FileSystem.GetLabel(target.Attributes.Node); err != nil || label.IsUncommitted {
+		return c.PrepareSnapshot(sharePath)
 	}
 	return target.Path, target.GetDirectoryID(), nil
 }

@@ -43,6 +43,9 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
+// DirectoryLocator returns the spelled path and the ID of a committed directory.
+type DirectoryLocator func(sharePath string) (spelledPath, directoryID string, err error)
+
 // Service is safe for concurrent use.
 type Service struct {
 	config       Config
@@ -66,6 +69,9 @@ func Open(config Config) (*Service, error) {
 	s.settings.Store(settings)
 	return s, nil
 }
+
+// Settings returns the settings in force, which are read-only.
+func (s *Service) Settings() *api.FirmSettings { return s.settings.Load() }
 
 func (s *Service) inspectHub(request *api.InspectRequest) (*api.InspectResponse, error) {
 	response, err := control.Call(s.config.Hub, &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: request}}, hubTimeout)

@@ -24,13 +24,17 @@ const (
 
 func cleanPath(sharePath string) string { return path.Clean("/" + sharePath)[1:] }
 
+func isSamePath(first, second string) bool {
+	return namespace.IsWithin(first, second) && namespace.IsWithin(second, first)
+}
+
 func convertSnapshot(snapshot *api.NamedSnapshot) admin.Snapshot {
 	return admin.Snapshot{Path: snapshot.Path, Name: snapshot.Name, Time: time.Unix(0, snapshot.Time).Truncate(time.Second)}
 }
 
 func findSnapshot(settings *api.FirmSettings, sharePath, name string) (index int) {
 	return slices.IndexFunc(settings.Snapshots, func(snapshot *api.NamedSnapshot) bool {
-		return strings.EqualFold(snapshot.Name, name) && namespace.IsWithin(snapshot.Path, sharePath) && namespace.IsWithin(sharePath, snapshot.Path)
+		return strings.EqualFold(snapshot.Name, name) && isSamePath(snapshot.Path, sharePath)
 	})
 }
 
@@ -41,8 +45,8 @@ func checkSnapshotName(name string) error {
 	return nil
 }
 
-// CreateSnapshot implements admin.CreateSnapshot. locateDirectory returns the spelled path and the ID of a committed directory.
-func (s *Service) CreateSnapshot(request admin.SnapshotRequest, locateDirectory func(string) (sharePath, directoryID string, err error)) (change admin.SnapshotChange, err error) {
+// CreateSnapshot implements admin.CreateSnapshot.
+func (s *Service) CreateSnapshot(request admin.SnapshotRequest, locateDirectory DirectoryLocator) (change admin.SnapshotChange, err error) {
 	if err := checkSnapshotName(request.Name); err != nil {
 		return change, err
 	}

@@ -158,6 +158,7 @@ type FileSystem interface {
 	HandleCalls
 	FileLocker
 	StatusCalls
+	SpaceReader
 	AdministrationCalls
 	ChangeSource
 	History
@@ -299,7 +300,6 @@ type Status struct {
 	UncommittedCount      int
 	UncommittedBytes      uint64
 	OldestUncommittedTime time.Time
-	TotalBytes, FreeBytes uint64
 	// BlockingCallCount counts the hub requests that a file operation has waited for.
 	BlockingCallCount uint64
 }

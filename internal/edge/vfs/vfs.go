@@ -37,6 +37,8 @@ type FileSystem struct {
 	filesystem.HandleCalls
 	filesystem.FileLocker
 	filesystem.StatusCalls
+	filesystem.SpaceReader
+	filesystem.QuotaControl
 	filesystem.AdministrationCalls
 	filesystem.ChangeSource
 	filesystem.History

@@ -47,6 +47,7 @@ import (
 	"leasefs/internal/edge/vfs/manage"
 	"leasefs/internal/edge/vfs/names"
 	"leasefs/internal/edge/vfs/pins"
+	"leasefs/internal/edge/vfs/quota"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
 	"leasefs/internal/edge/vfs/sharing"
@@ -154,6 +155,8 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	renamer := names.NewRenamer(config, log, waitLoop, nodeTable, nameLocks, nameTree, editTable, policy, editDriver, logAppender, markers, flushes, judge,
 		resolver, locker, callRunner, saver, mover)
 	nameCalls := sharing.NewNameCalls(nodeTable, nameOperations, renamer, setHolder)
+	ledger := quota.NewLedger(config, primaryTerm, entries, log, waitLoop, nodeTable, handleTable, nameTree)
+	calls := quota.NewCalls(hubSessions, editTable, callRunner, saver, ledger, fileCalls, nameCalls)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
 	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations)
@@ -181,7 +184,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	lister.StartCatalogFill()
 	pinner.StartCachePins()
 	return &FileSystem{
-		NameCalls: nameCalls, Renamer: nameCalls, AttributeCalls: fileCalls, OpenCalls: fileCalls, HandleCalls: fileCalls, FileLocker: fileLocks,
+		NameCalls: calls, Renamer: calls, AttributeCalls: calls, OpenCalls: calls, HandleCalls: calls, SpaceReader: ledger, QuotaControl: ledger, FileLocker: fileLocks,
 		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, History: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,

@@ -3,6 +3,7 @@ package fuse
 import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
 	"leasefs/internal/frontend/fuse/device"
@@ -59,11 +60,11 @@ func newAdapter(config Config, connection *device.Connection) *adapter {
 
 func (a *adapter) String() string { return fileSystemName }
 
-func (a *adapter) StatFs(_ <-chan struct{}, _ *gofuse.InHeader, out *gofuse.StatfsOut) gofuse.Status {
-	status := a.fileSystem.GetSummary()
-	freeBlocks := status.FreeBytes / statfsBlockBytes
+func (a *adapter) StatFs(_ <-chan struct{}, in *gofuse.InHeader, out *gofuse.StatfsOut) gofuse.Status {
+	totalBytes, freeBytes := a.fileSystem.GetSpace(filesystem.NodeID(in.NodeId))
+	freeBlocks := freeBytes / statfsBlockBytes
 	*out = gofuse.StatfsOut{
-		Blocks: status.TotalBytes / statfsBlockBytes, Bfree: freeBlocks, Bavail: freeBlocks,
+		Blocks: totalBytes / statfsBlockBytes, Bfree: freeBlocks, Bavail: freeBlocks,
 		Bsize: statfsBlockBytes, Frsize: statfsBlockBytes, NameLen: namespace.MaxNameBytes,
 	}
 	return gofuse.OK

@@ -52,6 +52,7 @@ var errnoTable = []struct {
 	{content.ErrNoSpace, syscall.ENOSPC, syscall.ENOSPC}, // also as the cause of ErrNoQuorum
 	{replica.ErrNoQuorum, syscall.EROFS, syscall.EROFS},
 	{filesystem.ErrClosed, syscall.ENOTCONN, syscall.ENOTCONN},
+	{filesystem.ErrQuotaExceeded, syscall.ENOSPC, syscall.ENOSPC},
 	{syscall.ENOSPC, syscall.ENOSPC, syscall.ENOSPC},
 	{rangelock.ErrTooManyLocks, syscall.ENOLCK, syscall.ENOLCK},
 	{namespace.ErrNameTooLong, syscall.ENAMETOOLONG, syscall.ENAMETOOLONG},

@@ -142,7 +142,6 @@ func (s *StatusReader) GetKey(id filesystem.NodeID) (key *api.Key, err error) {
 // GetSummary implements filesystem.FileSystem.
 func (s *StatusReader) GetSummary() filesystem.Status {
 	status := filesystem.Status{Office: s.config.Office, IsConnected: true, LeaseRemaining: math.MaxInt64}
-	status.TotalBytes, status.FreeBytes = s.config.Content.GetUsage()
 	s.monitor.Lock()
 	defer s.monitor.Unlock()
 	for _, shard := range s.hub.Shards() {

@@ -55,6 +55,12 @@ func (s *Saver) ZeroRange(id filesystem.HandleID, offset, length uint64) error {
 	})
 }
 
+// RefuseWrite may block. It fails a write at offset with cause, and thereby the save that the write belongs to.
+func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, cause error) error {
+	_, err := s.changeRange(writer, offset, 0, true, func(content.File) (int, error) { return 0, cause })
+	return err
+}
+
 // writeData blocks.
 func (s *Saver) writeData(writer *opens.Handle, data []byte, offset int64, endsRequest bool) (count int, err error) {
 	return s.changeRange(writer, offset, len(data), endsRequest, func(file content.File) (int, error) { return file.WriteAt(data, offset) })

@@ -1,0 +1,26 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"leasefs/internal/admin"
+)
+
+func (c *console) showQuotas(writer http.ResponseWriter, request *http.Request) {
+	c.renderList(writer, request, "Quotas", c.ListQuotas(), nil)
+}
+
+func (c *console) changeQuota(writer http.ResponseWriter, request *http.Request) {
+	c.runAction(writer, request, "/quotas", func(ctx context.Context) (notice string, err error) {
+		selection := admin.QuotaRequest{Path: parsePath(request.PostForm), Size: strings.TrimSpace(request.PostFormValue("size"))}
+		method, perform := admin.SetQuota, c.SetQuota
+		if request.PostForm.Has("remove") {
+			method, perform = admin.RemoveQuota, c.RemoveQuota
+		}
+		change, err := callFiler(ctx, c, perform, selection)
+		logAction(c, request, method, selection, err)
+		return change.String(), err
+	})
+}
