@@ -2726,11 +2726,12 @@ func (x *CommitRef) GetKey() *Key {
 // WaitRecalls is a long poll; an edge keeps two outstanding. A recall goes to one poll at once and is
 // repeated about every second while somebody waits.
 type WaitRecallsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Wait          int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Wait           int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	FollowsFailure bool                   `protobuf:"varint,3,opt,name=follows_failure,json=followsFailure,proto3" json:"follows_failure,omitempty"` // the response to the previous poll was lost, so every outstanding recall is due again
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitRecallsRequest) Reset() {
@@ -2775,6 +2776,13 @@ func (x *WaitRecallsRequest) GetWait() int64 {
 		return x.Wait
 	}
 	return 0
+}
+
+func (x *WaitRecallsRequest) GetFollowsFailure() bool {
+	if x != nil {
+		return x.FollowsFailure
+	}
+	return false
 }
 
 type WaitRecallsResponse struct {
@@ -6787,10 +6795,11 @@ const file_hub_proto_rawDesc = "" +
 	"\ais_lost\x18\xa1\x01 \x01(\bR\x06isLost\"N\n" +
 	"\tCommitRef\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1e\n" +
-	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\">\n" +
+	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\"g\n" +
 	"\x12WaitRecallsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xd0\x02\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\x12'\n" +
+	"\x0ffollows_failure\x18\x03 \x01(\bR\x0efollowsFailure\"\xd0\x02\n" +
 	"\x13WaitRecallsResponse\x12+\n" +
 	"\arecalls\x18\x01 \x03(\v2\x11.leasefs.LeaseRefR\arecalls\x12.\n" +
 	"\x13burst_directory_ids\x18\x02 \x03(\tR\x11burstDirectoryIds\x126\n" +

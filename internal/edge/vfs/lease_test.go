@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/testing/edgetest"
 )
 
 func TestLeaseMovesWithTheLatestSaveInTwoRoundTrips(t *testing.T) {
@@ -72,6 +73,27 @@ func TestRecallThatOvertakesItsGrantLeavesOneHolder(t *testing.T) {
 		f.perth.as(2).edit("plan.dwg")
 		f.world.Sleep(10 * time.Second)
 		f.requireRefusal(lateErr, "perth")
+	})
+}
+
+func TestRecallInALostResponseIsRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.leeds.as(1).write("plan.dwg", "one")
+		f.waitUntilConverged()
+		f.world.Sleep(5 * time.Second)
+		recallCount := 0
+		f.leeds.IsResponseLost = func(response *api.HubResponse) bool {
+			if len(response.GetWaitRecalls().GetRecalls()) > 0 {
+				recallCount++
+			}
+			return recallCount == 1 && len(response.GetWaitRecalls().GetRecalls()) > 0
+		}
+		startTime := f.world.Now()
+		_, err := f.perth.as(2).tryOpen("plan.dwg", forWriting)
+		require.NoError(t, err)
+		require.Equal(t, 2, recallCount)
+		require.Less(t, f.world.Now()-startTime, 3*edgetest.RoundTrip)
 	})
 }
 

@@ -101,6 +101,11 @@ func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*ap
 		return nil, c.confirmErrorLocked(err)
 	}
 	queue := r.getQueueLocked(session)
+	if request.FollowsFailure {
+		for _, name := range queue.recalls {
+			name.recallTime = 0
+		}
+	}
 	queue.polls = append(queue.polls, c)
 	defer func() {
 		queue.polls = slices.DeleteFunc(queue.polls, func(poll *call) bool { return poll == c })

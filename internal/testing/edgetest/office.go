@@ -37,7 +37,9 @@ type Office struct {
 	IsCut bool
 	// DelayRequest and DelayResponse, if set, return an extra delay before and after the hub serves a request.
 	DelayRequest, DelayResponse func(*api.HubRequest) time.Duration
-	ListedLeaseCount            int // in all responses to OpenSession
+	// IsResponseLost, if set, fails a call at once after the hub has served it, as a closed connection does.
+	IsResponseLost   func(*api.HubResponse) bool
+	ListedLeaseCount int // in all responses to OpenSession
 
 	PairState    replica.State
 	DurableErr   error         // of WaitDurable
@@ -98,6 +100,9 @@ func (o *Office) Call(request *api.HubRequest, timeout time.Duration) (*api.HubR
 	}
 	if world.Sleep(RoundTrip / 2); !o.IsCut {
 		response := o.cluster.CallHub(o.Name, request)
+		if o.IsResponseLost != nil && o.IsResponseLost(response) {
+			return nil, errors.New("the connection was closed")
+		}
 		if o.ListedLeaseCount += len(response.GetOpenSession().GetLeases()); o.DelayResponse != nil {
 			world.Sleep(o.DelayResponse(request))
 		}

@@ -97,25 +97,24 @@ func (s *Server) RestartRecallPolls(shard *hubsession.Shard) {
 	serial := getRecallPolls(shard).recallPollSerial
 	for range recallPollCount {
 		s.monitor.Spawn(func() {
-			for !s.monitor.IsClosed() && serial == getRecallPolls(shard).recallPollSerial && shard.IsOpen() && shard.IsConnected() {
-				s.pollRecalls(shard)
+			for hasFailed := false; !s.monitor.IsClosed() && serial == getRecallPolls(shard).recallPollSerial && shard.IsOpen() && shard.IsConnected(); {
+				followsFailure := hasFailed
+				if hasFailed = !s.pollRecalls(shard, followsFailure); hasFailed && followsFailure {
+					s.monitor.Sleep(2 * hubcall.RetryInterval)
+				}
 			}
 		})
 	}
 }
 
-// pollRecalls blocks on one long poll.
-func (s *Server) pollRecalls(shard *hubsession.Shard) {
+// pollRecalls blocks on one long poll, and reports whether the hub has answered it.
+func (s *Server) pollRecalls(shard *hubsession.Shard, followsFailure bool) bool {
 	generation := shard.Generation()
-	request := &api.WaitRecallsRequest{Shard: shard.Index(), Wait: int64(hubsession.LongPollWait)}
+	request := &api.WaitRecallsRequest{Shard: shard.Index(), Wait: int64(hubsession.LongPollWait), FollowsFailure: followsFailure}
 	response, err := s.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_WaitRecalls{WaitRecalls: request}},
 		hubsession.LongPollWait+hubcall.CallTimeout)
-	if err != nil {
-		s.monitor.Sleep(2 * hubcall.RetryInterval)
-		return
-	}
-	if generation != shard.Generation() {
-		return
+	if err != nil || generation != shard.Generation() {
+		return err == nil
 	}
 	for _, notice := range response.GetWaitRecalls().GetLockNotices() {
 		s.monitor.Spawn(func() { s.fileLocks.AnswerLockNotice(notice) })
@@ -140,6 +139,7 @@ func (s *Server) pollRecalls(shard *hubsession.Shard) {
 			s.leases.EndRecall(ref.Key)
 		})
 	}
+	return true
 }
 
 // handleRecall blocks until the lease is released, or the recall is refused or abandoned.
