@@ -31,6 +31,9 @@ type RaftRequest struct {
 	Messages      []*RaftMessage         `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"`
 	Hints         []*RaftLeaderHint      `protobuf:"bytes,7,rep,name=hints,proto3" json:"hints,omitempty"`
 	Chunk         *RaftSnapshotChunk     `protobuf:"bytes,8,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`                           // counts the sender's calls to this receiver, without those that carry a chunk
+	IsPipelined   bool                   `protobuf:"varint,10,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"` // the call with the previous sequence was in flight, and must be handled first
+	AsksForSite   bool                   `protobuf:"varint,11,opt,name=asks_for_site,json=asksForSite,proto3" json:"asks_for_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +124,27 @@ func (x *RaftRequest) GetChunk() *RaftSnapshotChunk {
 	return nil
 }
 
+func (x *RaftRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RaftRequest) GetIsPipelined() bool {
+	if x != nil {
+		return x.IsPipelined
+	}
+	return false
+}
+
+func (x *RaftRequest) GetAsksForSite() bool {
+	if x != nil {
+		return x.AsksForSite
+	}
+	return false
+}
+
 type RaftResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Error           string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -132,6 +156,7 @@ type RaftResponse struct {
 	IsDiskSlow      bool                   `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
 	ConvergedGroups []uint32               `protobuf:"varint,8,rep,packed,name=converged_groups,json=convergedGroups,proto3" json:"converged_groups,omitempty"` // those that the responder leads, and whose replicas are where they belong
 	ControlVersion  uint32                 `protobuf:"varint,9,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`           // the highest version of a log entry that the responder can apply, if it is above 1
+	Site            *RaftSite              `protobuf:"bytes,10,opt,name=site,proto3" json:"site,omitempty"`                                                     // if the request asks for it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -229,6 +254,74 @@ func (x *RaftResponse) GetControlVersion() uint32 {
 	return 0
 }
 
+func (x *RaftResponse) GetSite() *RaftSite {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+// RaftSite describes where the responder is, for the placement of replicas and leaders.
+type RaftSite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       map[string]string      `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                          // by node: the responder's own, and those that it has learned
+	RoundTrips    map[string]int64       `protobuf:"bytes,2,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, from the responder
+	Demand        float64                `protobuf:"fixed64,3,opt,name=demand,proto3" json:"demand,omitempty"`                                                                                                    // the recent requests for leases that offices have sent to the responder
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftSite) Reset() {
+	*x = RaftSite{}
+	mi := &file_multiraft_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftSite) ProtoMessage() {}
+
+func (x *RaftSite) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraft_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftSite.ProtoReflect.Descriptor instead.
+func (*RaftSite) Descriptor() ([]byte, []int) {
+	return file_multiraft_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaftSite) GetRegions() map[string]string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *RaftSite) GetRoundTrips() map[string]int64 {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+func (x *RaftSite) GetDemand() float64 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
 // RaftStamp tells a peer how far the sender's disk has advanced.
 type RaftStamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +335,7 @@ type RaftStamp struct {
 
 func (x *RaftStamp) Reset() {
 	*x = RaftStamp{}
-	mi := &file_multiraft_proto_msgTypes[2]
+	mi := &file_multiraft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +347,7 @@ func (x *RaftStamp) String() string {
 func (*RaftStamp) ProtoMessage() {}
 
 func (x *RaftStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[2]
+	mi := &file_multiraft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +360,7 @@ func (x *RaftStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStamp.ProtoReflect.Descriptor instead.
 func (*RaftStamp) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{2}
+	return file_multiraft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftStamp) GetMemberId() uint64 {
@@ -308,7 +401,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_multiraft_proto_msgTypes[3]
+	mi := &file_multiraft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +413,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[3]
+	mi := &file_multiraft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +426,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{3}
+	return file_multiraft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -361,7 +454,7 @@ type RaftLeaderHint struct {
 
 func (x *RaftLeaderHint) Reset() {
 	*x = RaftLeaderHint{}
-	mi := &file_multiraft_proto_msgTypes[4]
+	mi := &file_multiraft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +466,7 @@ func (x *RaftLeaderHint) String() string {
 func (*RaftLeaderHint) ProtoMessage() {}
 
 func (x *RaftLeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[4]
+	mi := &file_multiraft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +479,7 @@ func (x *RaftLeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftLeaderHint.ProtoReflect.Descriptor instead.
 func (*RaftLeaderHint) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{4}
+	return file_multiraft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftLeaderHint) GetGroup() uint32 {
@@ -418,7 +511,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_multiraft_proto_msgTypes[5]
+	mi := &file_multiraft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +523,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[5]
+	mi := &file_multiraft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +536,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{5}
+	return file_multiraft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftSnapshotChunk) GetGroup() uint32 {
@@ -508,7 +601,7 @@ type RaftGenesis struct {
 
 func (x *RaftGenesis) Reset() {
 	*x = RaftGenesis{}
-	mi := &file_multiraft_proto_msgTypes[6]
+	mi := &file_multiraft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +613,7 @@ func (x *RaftGenesis) String() string {
 func (*RaftGenesis) ProtoMessage() {}
 
 func (x *RaftGenesis) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[6]
+	mi := &file_multiraft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +626,7 @@ func (x *RaftGenesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGenesis.ProtoReflect.Descriptor instead.
 func (*RaftGenesis) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{6}
+	return file_multiraft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftGenesis) GetClusterId() uint64 {
@@ -578,7 +671,7 @@ type RaftIdentity struct {
 
 func (x *RaftIdentity) Reset() {
 	*x = RaftIdentity{}
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +683,7 @@ func (x *RaftIdentity) String() string {
 func (*RaftIdentity) ProtoMessage() {}
 
 func (x *RaftIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +696,7 @@ func (x *RaftIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftIdentity.ProtoReflect.Descriptor instead.
 func (*RaftIdentity) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{7}
+	return file_multiraft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftIdentity) GetFormatVersion() uint32 {
@@ -645,7 +738,7 @@ var File_multiraft_proto protoreflect.FileDescriptor
 
 const file_multiraft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmultiraft.proto\x12\aleasefs\"\xc9\x02\n" +
+	"\x0fmultiraft.proto\x12\aleasefs\"\xac\x03\n" +
 	"\vRaftRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1d\n" +
@@ -656,7 +749,11 @@ const file_multiraft_proto_rawDesc = "" +
 	"isVerified\x120\n" +
 	"\bmessages\x18\x06 \x03(\v2\x14.leasefs.RaftMessageR\bmessages\x12-\n" +
 	"\x05hints\x18\a \x03(\v2\x17.leasefs.RaftLeaderHintR\x05hints\x120\n" +
-	"\x05chunk\x18\b \x01(\v2\x1a.leasefs.RaftSnapshotChunkR\x05chunk\"\xdb\x02\n" +
+	"\x05chunk\x18\b \x01(\v2\x1a.leasefs.RaftSnapshotChunkR\x05chunk\x12\x1a\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x12!\n" +
+	"\fis_pipelined\x18\n" +
+	" \x01(\bR\visPipelined\x12\"\n" +
+	"\rasks_for_site\x18\v \x01(\bR\vasksForSite\"\x82\x03\n" +
 	"\fRaftResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x1d\n" +
@@ -668,7 +765,20 @@ const file_multiraft_proto_rawDesc = "" +
 	"\fis_disk_slow\x18\a \x01(\bR\n" +
 	"isDiskSlow\x12)\n" +
 	"\x10converged_groups\x18\b \x03(\rR\x0fconvergedGroups\x12'\n" +
-	"\x0fcontrol_version\x18\t \x01(\rR\x0econtrolVersion\"~\n" +
+	"\x0fcontrol_version\x18\t \x01(\rR\x0econtrolVersion\x12%\n" +
+	"\x04site\x18\n" +
+	" \x01(\v2\x11.leasefs.RaftSiteR\x04site\"\x9b\x02\n" +
+	"\bRaftSite\x128\n" +
+	"\aregions\x18\x01 \x03(\v2\x1e.leasefs.RaftSite.RegionsEntryR\aregions\x12B\n" +
+	"\vround_trips\x18\x02 \x03(\v2!.leasefs.RaftSite.RoundTripsEntryR\n" +
+	"roundTrips\x12\x16\n" +
+	"\x06demand\x18\x03 \x01(\x01R\x06demand\x1a:\n" +
+	"\fRegionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fRoundTripsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"~\n" +
 	"\tRaftStamp\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x04R\x05runId\x12#\n" +
@@ -718,32 +828,38 @@ func file_multiraft_proto_rawDescGZIP() []byte {
 	return file_multiraft_proto_rawDescData
 }
 
-var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_multiraft_proto_goTypes = []any{
 	(*RaftRequest)(nil),       // 0: leasefs.RaftRequest
 	(*RaftResponse)(nil),      // 1: leasefs.RaftResponse
-	(*RaftStamp)(nil),         // 2: leasefs.RaftStamp
-	(*RaftMessage)(nil),       // 3: leasefs.RaftMessage
-	(*RaftLeaderHint)(nil),    // 4: leasefs.RaftLeaderHint
-	(*RaftSnapshotChunk)(nil), // 5: leasefs.RaftSnapshotChunk
-	(*RaftGenesis)(nil),       // 6: leasefs.RaftGenesis
-	(*RaftIdentity)(nil),      // 7: leasefs.RaftIdentity
+	(*RaftSite)(nil),          // 2: leasefs.RaftSite
+	(*RaftStamp)(nil),         // 3: leasefs.RaftStamp
+	(*RaftMessage)(nil),       // 4: leasefs.RaftMessage
+	(*RaftLeaderHint)(nil),    // 5: leasefs.RaftLeaderHint
+	(*RaftSnapshotChunk)(nil), // 6: leasefs.RaftSnapshotChunk
+	(*RaftGenesis)(nil),       // 7: leasefs.RaftGenesis
+	(*RaftIdentity)(nil),      // 8: leasefs.RaftIdentity
+	nil,                       // 9: leasefs.RaftSite.RegionsEntry
+	nil,                       // 10: leasefs.RaftSite.RoundTripsEntry
 }
 var file_multiraft_proto_depIdxs = []int32{
-	2, // 0: leasefs.RaftRequest.stamp:type_name -> leasefs.RaftStamp
-	3, // 1: leasefs.RaftRequest.messages:type_name -> leasefs.RaftMessage
-	4, // 2: leasefs.RaftRequest.hints:type_name -> leasefs.RaftLeaderHint
-	5, // 3: leasefs.RaftRequest.chunk:type_name -> leasefs.RaftSnapshotChunk
-	2, // 4: leasefs.RaftResponse.witnessed:type_name -> leasefs.RaftStamp
-	6, // 5: leasefs.RaftResponse.genesis:type_name -> leasefs.RaftGenesis
-	6, // 6: leasefs.RaftIdentity.genesis:type_name -> leasefs.RaftGenesis
-	0, // 7: leasefs.Raft.Call:input_type -> leasefs.RaftRequest
-	1, // 8: leasefs.Raft.Call:output_type -> leasefs.RaftResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: leasefs.RaftRequest.stamp:type_name -> leasefs.RaftStamp
+	4,  // 1: leasefs.RaftRequest.messages:type_name -> leasefs.RaftMessage
+	5,  // 2: leasefs.RaftRequest.hints:type_name -> leasefs.RaftLeaderHint
+	6,  // 3: leasefs.RaftRequest.chunk:type_name -> leasefs.RaftSnapshotChunk
+	3,  // 4: leasefs.RaftResponse.witnessed:type_name -> leasefs.RaftStamp
+	7,  // 5: leasefs.RaftResponse.genesis:type_name -> leasefs.RaftGenesis
+	2,  // 6: leasefs.RaftResponse.site:type_name -> leasefs.RaftSite
+	9,  // 7: leasefs.RaftSite.regions:type_name -> leasefs.RaftSite.RegionsEntry
+	10, // 8: leasefs.RaftSite.round_trips:type_name -> leasefs.RaftSite.RoundTripsEntry
+	7,  // 9: leasefs.RaftIdentity.genesis:type_name -> leasefs.RaftGenesis
+	0,  // 10: leasefs.Raft.Call:input_type -> leasefs.RaftRequest
+	1,  // 11: leasefs.Raft.Call:output_type -> leasefs.RaftResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_multiraft_proto_init() }
@@ -757,7 +873,7 @@ func file_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraft_proto_rawDesc), len(file_multiraft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

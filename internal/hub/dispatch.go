@@ -61,7 +61,7 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 	case *api.HubRequest_Reclaim:
 		group = body.Reclaim.Shard
 	case *api.HubRequest_Acquire:
-		if body.Acquire.Then != nil {
+		if n.host.CountDemand(); body.Acquire.Then != nil {
 			return n.acquireChained(requester, request)
 		}
 		group, timeout = n.selectShard(body.Acquire.Key.DirectoryId), timeout+time.Duration(body.Acquire.Wait)

@@ -43,6 +43,7 @@ type Config struct {
 	Node          string   // this node's name
 	Nodes         []string // all hub nodes, including Node
 	LeavingNodes  []string // see multiraft.Host.SetNodes
+	Region        string   // see multiraft.Config
 	ShardCount    uint32   // fixed for the life of a deployment
 	LeaseTerm     time.Duration
 	FeedBytes     uint64 // retained per shard, equal on all nodes; 0 means state.DefaultFeedBytes
@@ -116,7 +117,7 @@ func NewNode(config Config) (*Node, error) {
 	if n.host, err = multiraft.NewHost(multiraft.Config{
 		Node: config.Node, Nodes: config.Nodes, LeavingNodes: config.LeavingNodes, Scheduler: config.Scheduler, Store: config.Store,
 		Transport: config.RaftTransport, StateMachines: machines, Logger: config.Logger, TrustDisk: config.TrustDisk,
-		ReportPeerLoss: config.ReportPeerLoss,
+		ReportPeerLoss: config.ReportPeerLoss, Region: config.Region,
 	}); err != nil {
 		return nil, fmt.Errorf("start Raft groups: %w", err)
 	}

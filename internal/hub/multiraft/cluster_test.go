@@ -51,6 +51,7 @@ type testNode struct {
 	stallEnd    time.Duration
 	applyDelay  time.Duration // of each command
 	trustDisk   bool
+	region      string
 }
 
 type testTransport struct{ host *simnet.Host }
@@ -113,6 +114,7 @@ func (n *testNode) newConfig() Config {
 	config := Config{
 		Node: n.name, Nodes: c.names, Scheduler: n.process, Store: fingerprintedStore{n.store, n.fingerprint},
 		StateMachines: slices.Repeat([]StateMachine{appendMachine{n}}, testGroupCount), CheckpointEntryCount: 10, TrustDisk: n.trustDisk,
+		Region: n.region,
 	}
 	if os.Getenv("LEASEFS_TRACE") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
@@ -201,7 +203,7 @@ func (c *testCluster) writeAll(count int) {
 func (c *testCluster) isConverged() bool {
 	for group := range GroupID(testGroupCount) {
 		leader := c.findLeader(group)
-		names := selectReplicas(slices.Sorted(slices.Values(c.names)), group)
+		names := selectReplicas(slices.Sorted(slices.Values(c.names)), nil, group)
 		if leader == nil || leader.name != names[0] {
 			return false
 		}
@@ -225,7 +227,7 @@ func (c *testCluster) requireConvergence() {
 	c.waitUntil(2*time.Minute, "convergence", c.isConverged)
 	for _, node := range c.nodes {
 		for group := range GroupID(testGroupCount) {
-			if !slices.Contains(selectReplicas(slices.Sorted(slices.Values(c.names)), group), node.name) {
+			if !slices.Contains(selectReplicas(slices.Sorted(slices.Values(c.names)), nil, group), node.name) {
 				continue
 			}
 			snapshot := node.host.Group(group).NewSnapshot()

@@ -2,7 +2,7 @@
 //
 // One mutex guards the Host, and no disk or network call is made under it. Callers step Raft directly.
 // A worker task writes and applies in one order for all groups, a sync task makes those writes durable
-// with one fsync, and one task for each peer sends the messages of all groups in one request.
+// with one fsync, and one task for each peer sends the messages of all groups together.
 //
 // Invariant: a replica whose disk may have lost acknowledged writes neither votes nor counts toward a
 // quorum until it has caught up.
@@ -86,6 +86,7 @@ type Config struct {
 	Node         string   // this node's name
 	Nodes        []string // all hub nodes, including Node; see Host.SetNodes
 	LeavingNodes []string
+	Region       string // optional; see regions.go
 	Scheduler    sched.Scheduler
 	// Store holds the groups under keys that start with "r". Other keys are left alone.
 	Store     kv.Store

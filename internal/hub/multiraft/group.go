@@ -237,7 +237,7 @@ func (g *Group) reportLeadershipLocked() {
 	g.observed = leadership
 	if r := g.replica; status.IsLeader && g.status.IsLeader && r.term == status.Term && r.servingTerm == 0 {
 		r.servingTerm = status.Term
-		g.host.logger.Debug("leading", "group", g.id, "term", status.Term)
+		g.host.logger.Info("leading", "group", g.id, "term", status.Term)
 		g.cond.Broadcast()
 	}
 }

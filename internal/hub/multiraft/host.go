@@ -24,6 +24,8 @@ type Host struct {
 	nodes       []string // sorted, without those that are leaving
 	nodesDigest uint64
 	peers       []*peer
+	demand      demandMeter
+	slowUntil   time.Duration // see slownessMemory
 	identity    identity
 	pipeline    pipeline
 	lifecycle   sched.Cond // signals isClosed and taskCount
@@ -105,6 +107,7 @@ func (h *Host) startTaskLocked(runLocked func()) {
 func (h *Host) runTickerLocked() {
 	for startTime := h.scheduler.Now(); !sched.WaitUntil(h.scheduler, h.lifecycle, tickInterval, func() bool { return h.isClosed }); startTime = h.scheduler.Now() {
 		h.tickPeersLocked(h.scheduler.Now() - startTime - tickInterval)
+		h.demand.tick()
 		for _, g := range h.groups {
 			if g.replica != nil {
 				g.replica.tickLocked()

@@ -224,7 +224,7 @@ func (h *Host) joinClusterLocked(genesis *api.RaftGenesis) {
 	h.identity.record.Genesis = genesis
 	var writes []kv.Write
 	for _, g := range h.groups {
-		voters := selectReplicas(genesis.GetMemberIds(), g.id)
+		voters := selectReplicas(genesis.GetMemberIds(), nil, g.id) // leaders then spread them over the regions
 		if slices.Contains(voters, h.identity.record.GetMemberId()) {
 			writes = append(writes, g.keys.initialize(voters)...)
 		}

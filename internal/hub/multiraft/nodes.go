@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // SetNodes changes where replicas belong. Nodes in leavingNodes, a subset of nodes, stay peers while their
@@ -25,10 +24,6 @@ func (h *Host) setNodesLocked(nodes, leavingNodes []string) error {
 	if len(stayingNodes) == 0 {
 		return errors.New("every hub node is leaving")
 	}
-	h.nodes, h.nodesDigest = stayingNodes, uint64(hashNode(strings.Join(stayingNodes, "\x00")))
-	for _, g := range h.groups {
-		g.nodes = selectReplicas(stayingNodes, g.id)
-	}
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
 		p.isRemoved = !slices.Contains(nodes, p.node)
 		p.cond.Broadcast()
@@ -37,10 +32,13 @@ func (h *Host) setNodesLocked(nodes, leavingNodes []string) error {
 	for _, node := range nodes {
 		if node != h.config.Node && !h.isClosed && h.findPeerByHash(hashNode(node)) == nil {
 			p := &peer{node: node, nodeHash: hashNode(node), cond: h.scheduler.NewCond(&h.mutex)}
+			p.arrivals.advanced = h.scheduler.NewCond(&h.mutex)
 			h.peers = append(h.peers, p)
 			h.startTaskLocked(func() { h.runSenderLocked(p) })
 		}
 	}
+	h.nodes = stayingNodes
+	h.assignReplicasLocked()
 	return nil
 }
 

@@ -18,9 +18,6 @@ const (
 	retryInterval   = 50 * time.Millisecond
 	livenessTimeout = time.Second
 	callTimeout     = 700 * time.Millisecond
-	// minBytesPerSecond extends callTimeout for large requests.
-	minBytesPerSecond = 2 << 20
-	maxRequestBytes   = 4 << 20 // a request may exceed it by one message
 	// maxQueuedMessages bounds a peer's queue. Raft repeats what is dropped.
 	maxQueuedMessages = 1 << 15
 )
@@ -46,6 +43,9 @@ type peer struct {
 	isRemoved    bool
 	isFailing    bool
 	loss         lossDetector
+	calls        callWindow
+	arrivals     arrivalOrder
+	site         peerSite
 }
 
 func (p *peer) enqueue(message outgoingMessage) {
@@ -102,37 +102,6 @@ func (h *Host) hasSameNodes(response *api.RaftResponse) bool {
 	return response.GetNodesDigest() == h.nodesDigest
 }
 
-// runSenderLocked keeps one call in flight, so messages arrive in order and batches grow with load.
-func (h *Host) runSenderLocked(p *peer) {
-	for !h.isClosed && !p.isRemoved {
-		request := h.newRequestLocked()
-		request.Hints = h.collectHintsLocked(p)
-		messages := p.queue
-		p.queue, p.isPingDue = nil, false
-		sentAt := h.scheduler.Now()
-		var response *api.RaftResponse
-		var err error
-		sched.RunUnlocked(&h.mutex, func() { response, err = h.sendMessages(p, request, messages) })
-		if h.isClosed {
-			return
-		}
-		h.recordResponseLocked(p, sentAt, response, err)
-		if err == nil {
-			h.checkWitnessResponseLocked(p, request.GetStamp(), response)
-		}
-		h.advanceIdentityLocked()
-		if err != nil {
-			h.reportUnreachableLocked(messages)
-			sched.WaitUntil(h.scheduler, p.cond, retryInterval, func() bool { return h.isClosed })
-		}
-		interval := pingInterval
-		if h.identity.phase != phaseActive {
-			interval = retryInterval
-		}
-		sched.WaitUntil(h.scheduler, p.cond, interval, func() bool { return h.isClosed || p.isPingDue || len(p.queue) > 0 })
-	}
-}
-
 // newRequestLocked must follow the queueing of the request's messages, so that the stamp covers the
 // writes that they acknowledge.
 func (h *Host) newRequestLocked() *api.RaftRequest {
@@ -151,26 +120,6 @@ func (h *Host) collectHintsLocked(p *peer) (hints []*api.RaftLeaderHint) {
 	return hints
 }
 
-// sendMessages sends at least one request with the fields of header, and returns the last response.
-func (h *Host) sendMessages(p *peer, header *api.RaftRequest, messages []outgoingMessage) (*api.RaftResponse, error) {
-	for {
-		request := &api.RaftRequest{
-			FormatVersion: header.GetFormatVersion(), Sender: header.GetSender(), ClusterId: header.GetClusterId(),
-			Stamp: header.GetStamp(), IsVerified: header.GetIsVerified(), Hints: header.GetHints(),
-		}
-		byteCount := 0
-		for ; len(messages) > 0 && byteCount < maxRequestBytes; messages = messages[1:] {
-			encoded := wire.MustMarshal(messages[0].message)
-			request.Messages = append(request.Messages, &api.RaftMessage{Group: uint32(messages[0].replica.group.id), Message: encoded})
-			byteCount += len(encoded)
-		}
-		response, err := h.callPeer(p, request, callTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
-		if err != nil || len(messages) == 0 {
-			return response, err
-		}
-	}
-}
-
 func (h *Host) callPeer(p *peer, request *api.RaftRequest, timeout time.Duration) (*api.RaftResponse, error) {
 	response, err := h.config.Transport.Call(p.node, request, timeout)
 	if err == nil && response.GetError() != "" {
@@ -180,7 +129,9 @@ func (h *Host) callPeer(p *peer, request *api.RaftRequest, timeout time.Duration
 }
 
 func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api.RaftResponse, err error) {
-	p.wasCalled = true
+	if p.wasCalled = true; sentAt < p.respondedAt { // a later call has been answered
+		return
+	}
 	if err != nil {
 		if !p.isFailing {
 			h.logger.Warn("hub node is unreachable", "peer", p.node, "error", err)
@@ -199,6 +150,7 @@ func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api
 	}
 	p.response, p.respondedAt, p.isFailing = response, sentAt, false
 	p.loss.observeResponse(h.scheduler.Now(), h.scheduler.Now()-sentAt)
+	h.recordSiteLocked(p, response.GetSite())
 }
 
 func (h *Host) reportUnreachableLocked(messages []outgoingMessage) {
@@ -209,7 +161,7 @@ func (h *Host) reportUnreachableLocked(messages []outgoingMessage) {
 	}
 }
 
-// Handle serves a request from another node's Transport. It blocks only for a snapshot chunk.
+// Handle serves a request from another node's Transport. It blocks only for a snapshot chunk, or for a request that it has overtaken.
 func (h *Host) Handle(request *api.RaftRequest) *api.RaftResponse {
 	response, err := h.serveRequest(request)
 	if err != nil {
@@ -235,15 +187,18 @@ func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	id := &h.identity
+	id, sender := &h.identity, h.findPeerByHash(hashNode(request.GetSender()))
+	if sender != nil {
+		h.awaitPredecessorLocked(sender, request)
+	}
 	switch clusterID := request.GetClusterId(); {
 	case h.isClosed:
 		return nil, errors.New("shutting down")
 	case clusterID != 0 && id.getClusterID() != 0 && clusterID != id.getClusterID():
 		return nil, fmt.Errorf("node %q belongs to cluster %x, not %x", request.GetSender(), clusterID, id.getClusterID())
 	}
-	if p := h.findPeerByHash(hashNode(request.GetSender())); p != nil {
-		p.loss.observeContact()
+	if sender != nil {
+		sender.loss.observeContact()
 	}
 	isAccepted := request.GetIsVerified() && id.witness(request.GetStamp()) && id.phase == phaseActive && !h.isBackloggedLocked()
 	if isAccepted {
@@ -264,6 +219,9 @@ func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error)
 		MemberId: id.getMemberID(), ClusterId: id.getClusterID(), Witnessed: id.witnessed[request.GetStamp().GetMemberId()],
 		NodesDigest: h.nodesDigest, ConvergedGroups: h.listConvergedGroupsLocked(), IsDiskSlow: h.isSyncSlowerLocked(diskSlowTimeout),
 		ControlVersion: api.ControlVersion,
+	}
+	if request.GetAsksForSite() {
+		response.Site = h.describeSiteLocked()
 	}
 	if request.GetClusterId() == 0 && id.phase == phaseActive {
 		response.Genesis = id.record.GetGenesis()

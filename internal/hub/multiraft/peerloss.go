@@ -14,8 +14,11 @@ const (
 	// lossTicks without a request or a response are more than two of the peer's heartbeat intervals.
 	lossTicks = 5
 	// For slownessMemory after a tick or a response that is maxLateness late, silence counts only after leaderLeaseTicks.
+	// This node's own lateness does not matter once another one has judged the same.
 	maxLateness    = 100 * time.Millisecond
 	slownessMemory = 10 * time.Second
+	// latencyPeriod is how soon the round trip to a peer may rise, as after a change of route.
+	latencyPeriod = 10 * time.Second
 	// The first quickPreVoteCount pre-votes are a tick apart, because the other followers may notice the loss a little later.
 	quickPreVoteCount = 4
 )
@@ -24,16 +27,19 @@ const (
 type lossDetector struct {
 	silentTicks int
 	isLost      bool
-	minLatency  time.Duration
-	slowUntil   time.Duration
+	isSuspected bool // another follower has campaigned during the silence
+	// minLatency is the least of the last one to two latencyPeriods, and periodLatency that since periodEnd was set.
+	minLatency, periodLatency, periodEnd time.Duration
+	slowUntil                            time.Duration
 }
 
-func (d *lossDetector) observeContact() { d.silentTicks, d.isLost = 0, false }
+func (d *lossDetector) observeContact() { d.silentTicks, d.isLost, d.isSuspected = 0, false, false }
 
 func (d *lossDetector) observeResponse(now, latency time.Duration) {
-	if d.observeContact(); d.minLatency == 0 || latency < d.minLatency {
-		d.minLatency = latency
+	if d.observeContact(); now >= d.periodEnd {
+		d.minLatency, d.periodLatency, d.periodEnd = cmp.Or(d.periodLatency, latency), latency, now+latencyPeriod
 	}
+	d.minLatency, d.periodLatency = min(d.minLatency, latency), min(d.periodLatency, latency)
 	if latency > d.minLatency+maxLateness {
 		d.slowUntil = now + slownessMemory
 	}
@@ -42,13 +48,19 @@ func (d *lossDetector) observeResponse(now, latency time.Duration) {
 // tickPeersLocked follows a tick that has come lateness after its time.
 func (h *Host) tickPeersLocked(lateness time.Duration) {
 	now := h.scheduler.Now()
+	if lateness > maxLateness {
+		h.slowUntil = now + slownessMemory
+	}
 	for _, p := range h.peers {
-		if lateness > maxLateness {
-			p.loss.slowUntil = now + slownessMemory
-		}
-		if p.loss.silentTicks++; p.loss.silentTicks >= leaderLeaseTicks || p.loss.silentTicks >= lossTicks && now >= p.loss.slowUntil {
-			h.handlePeerLossLocked(p)
-		}
+		p.loss.silentTicks++
+		h.checkSilenceLocked(p)
+	}
+}
+
+func (h *Host) checkSilenceLocked(p *peer) {
+	now := h.scheduler.Now()
+	if p.loss.silentTicks >= leaderLeaseTicks || p.loss.silentTicks >= lossTicks && now >= p.loss.slowUntil && (now >= h.slowUntil || p.loss.isSuspected) {
+		h.handlePeerLossLocked(p)
 	}
 }
 
@@ -61,9 +73,7 @@ func (h *Host) handlePeerLossLocked(p *peer) {
 	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && r.state == raft.StateFollower && r.leaderID != raft.None && extractNodeHash(r.leaderID) == p.nodeHash {
-			r.election.silentTicks, r.election.silentLeaderID, r.election.campaignJitter = leaderLeaseTicks, r.leaderID, 0
-			mustSucceed(r.node.ForgetLeader())
-			r.processReadyLocked()
+			r.replaceLeaderLocked()
 		}
 	}
 	heardCount := 0
@@ -77,12 +87,27 @@ func (h *Host) handlePeerLossLocked(p *peer) {
 	}
 }
 
+// replaceLeaderLocked starts or joins the election that follows the loss of the leader's node.
+func (r *replica) replaceLeaderLocked() {
+	preVote := r.election.earlyPreVote
+	r.election.silentTicks, r.election.silentLeaderID, r.election.campaignJitter, r.election.earlyPreVote = leaderLeaseTicks, r.leaderID, 0, nil
+	mustSucceed(r.node.ForgetLeader())
+	if r.processReadyLocked(); preVote != nil {
+		r.stepLocked(preVote)
+	} else if r.computeRank(r.memberID) == 0 {
+		r.campaign()
+		r.processReadyLocked()
+	}
+}
+
 // admitPreVoteLocked keeps two replicas that notice a loss at different times from splitting the vote. It reports whether Raft gets message.
 func (r *replica) admitPreVoteLocked(message *raftpb.Message) bool {
 	if leader := r.host.findPeer(r.leaderID); leader != nil {
+		r.election.earlyPreVote, leader.loss.isSuspected = message, true
 		leader.isPingDue = true // a closed port shows at once
 		leader.cond.Broadcast()
-		return true
+		r.host.checkSilenceLocked(leader)
+		return r.election.earlyPreVote != nil // otherwise it has been delivered
 	}
 	_, lastIndex := r.log.getBounds()
 	lastTerm, _ := r.log.Term(lastIndex) // the log has the term of its last entry
@@ -92,6 +117,8 @@ func (r *replica) admitPreVoteLocked(message *raftpb.Message) bool {
 		return logOrder > 0 || r.computeRank(message.GetFrom()) < r.computeRank(r.memberID)
 	case r.state == raft.StateFollower && logOrder >= 0 && r.election.silentTicks >= leaderLeaseTicks:
 		r.election.silentTicks = min(r.election.silentTicks, r.computeElectionTicks()-campaignStaggerTicks)
+	case r.state == raft.StateFollower && r.election.silentTicks >= leaderLeaseTicks: // the sender's log is too short to win
+		r.campaign()
 	}
 	return true
 }

@@ -28,10 +28,14 @@ func TestFailedNodeIsReplacedPromptly(t *testing.T) {
 		roundTrip, timeout time.Duration
 		fail               func(*testNode)
 	}{
-		{"kill", 3, time.Millisecond, 500 * time.Millisecond, func(n *testNode) { n.process.Kill() }},
+		{"kill", 3, time.Millisecond, 300 * time.Millisecond, func(n *testNode) { n.process.Kill() }},
 		{"freeze", 3, time.Millisecond, 800 * time.Millisecond, func(n *testNode) { n.process.Pause() }},
 		{"freeze of one in five", 5, time.Millisecond, 800 * time.Millisecond, func(n *testNode) { n.process.Pause() }},
-		{"freeze across regions", 3, 80 * time.Millisecond, 1500 * time.Millisecond, func(n *testNode) { n.process.Pause() }},
+		{"freeze while a follower is slow", 3, time.Millisecond, 800 * time.Millisecond, func(n *testNode) {
+			n.cluster.nodes[1].host.slowUntil = n.cluster.world.Now() + slownessMemory
+			n.process.Pause()
+		}},
+		{"freeze across regions", 3, 80 * time.Millisecond, 900 * time.Millisecond, func(n *testNode) { n.process.Pause() }},
 	} {
 		var durations []time.Duration
 		for seed := range uint64(15) {

@@ -5,6 +5,7 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,22 +22,50 @@ type placementState struct {
 	changeIndex  uint64 // the log index of the last proposed change
 	catchUpIndex uint64 // the commit index one tick ago
 	nextTransfer time.Duration
+	// betterLeader has been preferable to this node for betterTicks without a break.
+	betterLeader string
+	betterTicks  int
+	window       int // how many batches of proposals may await a quorum
 }
 
 // selectReplicas returns the nodes that hold a group: five of five or more nodes, otherwise up to three.
 // The first is the preferred leader. The second varies, so a failed node's groups go to different nodes.
-func selectReplicas[Node any](nodes []Node, group GroupID) []Node {
-	replicaCount := min(len(nodes), 3)
-	if len(nodes) >= 5 {
-		replicaCount = 5
+// regions is nil or has the region of each node. Only three hold the group if one region would have a majority of five.
+func selectReplicas[Node any](nodes []Node, regions []string, group GroupID) (replicas []Node) {
+	if regions == nil {
+		regions = make([]string, len(nodes))
 	}
 	first := int(group) % max(len(nodes), 1)
-	replicas := slices.Concat(nodes[first:], nodes[:first])[:replicaCount]
-	if replicaCount > 1 {
-		second := 1 + int(group)/len(nodes)%(replicaCount-1)
+	indexes, _ := spreadOverRegions(regions, first, min(len(nodes), 3))
+	if len(nodes) >= 5 {
+		if five, regionCounts := spreadOverRegions(regions, first, 5); len(regionCounts) < 3 || slices.Max(slices.Collect(maps.Values(regionCounts))) < 3 {
+			indexes = five
+		}
+	}
+	for _, index := range indexes {
+		replicas = append(replicas, nodes[index])
+	}
+	if len(replicas) > 1 {
+		second := 1 + int(group)/len(nodes)%(len(replicas)-1)
 		replicas[1], replicas[second] = replicas[second], replicas[1]
 	}
 	return replicas
+}
+
+// spreadOverRegions returns count indexes of regions. Each is the next from first whose region has been chosen least often.
+func spreadOverRegions(regions []string, first, count int) (indexes []int, regionCounts map[string]int) {
+	for regionCounts = map[string]int{}; len(indexes) < count; {
+		best := -1
+		for offset := range regions {
+			index := (first + offset) % len(regions)
+			if !slices.Contains(indexes, index) && (best < 0 || regionCounts[regions[index]] < regionCounts[regions[best]]) {
+				best = index
+			}
+		}
+		indexes = append(indexes, best)
+		regionCounts[regions[best]]++
+	}
+	return indexes, regionCounts
 }
 
 // findMember returns the voter or learner on a node, or 0.
@@ -71,15 +100,14 @@ func (r *replica) reconcilePlacementLocked() {
 	if r.servingTerm == 0 {
 		return
 	}
+	if roundTrip := r.host.findQuorumRoundTripLocked(r.host.config.Node, r.group.nodes); roundTrip != unknownCost {
+		r.placement.window = computeWindow(roundTrip)
+	}
 	if r.placement.catchUpIndex != 0 && r.placement.changeIndex <= r.log.applied.GetIndex() {
 		if changeType, memberID := r.selectChangeLocked(); memberID != 0 {
 			r.proposeChangeLocked(changeType, memberID)
-		} else if rank := slices.Index(r.group.nodes, r.host.config.Node); rank != 0 && r.host.doPeersAgreeLocked() {
-			candidates := r.group.nodes
-			if rank > 0 {
-				candidates = candidates[:1]
-			}
-			r.transferLeadershipLocked(candidates, rebalanceDelay)
+		} else if r.host.doPeersAgreeLocked() {
+			r.transferLeadershipLocked(r.listBetterLeadersLocked(), rebalanceDelay)
 		}
 	}
 	r.placement.catchUpIndex = r.log.applied.GetIndex()

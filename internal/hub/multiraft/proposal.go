@@ -6,12 +6,13 @@ import (
 )
 
 // proposalQueue collects the commands that arrive while earlier ones await a quorum. They then share one
-// message to each follower, one acknowledgement and one apply job. An idle group delays nothing.
+// message to each follower, one acknowledgement and one apply job. An idle group delays nothing. Between regions,
+// several batches await a quorum at once.
 type proposalQueue struct {
-	entries        []*raftpb.Entry
-	requests       []*request // one for each entry
-	byteCount      int
-	submittedIndex uint64 // of the last entry that has left the queue
+	entries   []*raftpb.Entry
+	requests  []*request // one for each entry
+	byteCount int
+	submitted []uint64 // the last index of each batch that has left the queue and may be uncommitted
 }
 
 func (r *replica) queueProposalLocked(proposal *request, data []byte) error {
@@ -27,16 +28,22 @@ func (r *replica) queueProposalLocked(proposal *request, data []byte) error {
 	return nil
 }
 
-// submitProposalsLocked passes the queue to Raft if the previous batch has been committed.
+// submitProposalsLocked passes the queue to Raft if few enough earlier batches are uncommitted.
 func (r *replica) submitProposalsLocked() {
 	q := r.queue
-	if len(q.entries) == 0 || r.node.BasicStatus().GetCommit() < q.submittedIndex {
+	if len(q.entries) == 0 {
 		return
 	}
-	r.queue = proposalQueue{}
+	for commitIndex := r.node.BasicStatus().GetCommit(); len(q.submitted) > 0 && q.submitted[0] <= commitIndex; {
+		q.submitted = q.submitted[1:]
+	}
+	if len(q.submitted) >= max(r.placement.window, 1) {
+		return
+	}
+	r.queue = proposalQueue{submitted: q.submitted}
 	if r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.memberID), Entries: q.entries}) == nil {
 		_, lastIndex := r.log.getBounds()
-		r.queue.submittedIndex = lastIndex + uint64(len(q.entries))
+		r.queue.submitted = append(r.queue.submitted, lastIndex+uint64(len(q.entries)))
 		return
 	}
 	err := ErrOverloaded

@@ -63,6 +63,8 @@ type electionTimer struct {
 	campaignJitter int
 	campaignCount  int // consecutive elections without a leader
 	preVoteCount   int // likewise
+	// earlyPreVote arrived after the last sign of the leader, while this replica still followed it.
+	earlyPreVote *raftpb.Message
 }
 
 func (g *Group) startReplicaLocked(state storedState) {
@@ -127,13 +129,13 @@ func (r *replica) computeElectionTicks() int {
 	return (leaderLeaseTicks+1)*max(1, min(r.election.campaignCount, maxCampaignBackoff)) + r.computeRank(r.memberID)*campaignStaggerTicks + r.election.campaignJitter
 }
 
-// computeRank returns how many nodes, other than the silent leader, campaign before that of memberID.
+// computeRank returns how many nodes, other than the silent leader and those that have failed, campaign before that of memberID.
 func (r *replica) computeRank(memberID uint64) (rank int) {
 	for _, node := range r.group.nodes {
 		if hashNode(node) == extractNodeHash(memberID) {
 			break
 		}
-		if hashNode(node) != extractNodeHash(r.election.silentLeaderID) {
+		if p := r.host.findPeerByHash(hashNode(node)); hashNode(node) != extractNodeHash(r.election.silentLeaderID) && (p == nil || !p.loss.isLost) {
 			rank++
 		}
 	}
@@ -165,7 +167,7 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 		fallthrough
 	case raftpb.MsgApp, raftpb.MsgSnap:
 		if message.GetTerm() >= r.term {
-			r.election.silentTicks = 0
+			r.election.silentTicks, r.election.earlyPreVote = 0, nil
 		}
 	}
 	_ = r.node.Step(message) // fails only for a sender that is no longer a member

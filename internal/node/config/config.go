@@ -59,6 +59,7 @@ type Node struct {
 type Hub struct {
 	Node
 	ObjectStore        string            `toml:"object_store" comment:"A directory that all hub nodes share, or an s3:// URL."`
+	Region             string            `toml:"region,omitempty" comment:"If the hub spans several regions: the name of this node's."`
 	ShardCount         uint32            `toml:"shard_count,omitempty" comment:"The same on every hub node. It cannot change later."`
 	LeaseTerm          Duration          `toml:"lease_term,omitempty" comment:"An office works this long without its link."`
 	HistoryRetention   Duration          `toml:"history_retention,omitempty" comment:"A replaced or deleted version can be restored this long."`
@@ -121,6 +122,9 @@ func LoadHub(path string) (*Hub, error) {
 	}
 	hub.complete(source)
 	source.Check("shard_count", checkRange(hub.ShardCount, 1, MaxShardCount))
+	if hub.Region != "" {
+		source.Check("region", pki.ValidateName(hub.Region))
+	}
 	source.Check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
 	source.Check("history_retention", checkRange(hub.HistoryRetention, Duration(time.Second), MaxRetention))
 	source.Check("collection_interval", checkRange(hub.CollectionInterval, Duration(time.Second), MaxRetention))
