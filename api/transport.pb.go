@@ -27,6 +27,7 @@ type ProbeMessage struct {
 	HasMultiplexer bool                   `protobuf:"varint,10,opt,name=has_multiplexer,json=hasMultiplexer,proto3" json:"has_multiplexer,omitempty"` // from a server
 	IsOverdue      bool                   `protobuf:"varint,11,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`                // from a client whose earlier probe has had no answer for a second
 	LostNode       string                 `protobuf:"bytes,12,opt,name=lost_node,json=lostNode,proto3" json:"lost_node,omitempty"`                    // from a hub node, once: another one that has just failed
+	Region         string                 `protobuf:"bytes,13,opt,name=region,proto3" json:"region,omitempty"`                                        // from a hub node that has one, in its first message
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -85,6 +86,13 @@ func (x *ProbeMessage) GetIsOverdue() bool {
 func (x *ProbeMessage) GetLostNode() string {
 	if x != nil {
 		return x.LostNode
+	}
+	return ""
+}
+
+func (x *ProbeMessage) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -223,14 +231,15 @@ var File_transport_proto protoreflect.FileDescriptor
 const file_transport_proto_rawDesc = "" +
 	"\n" +
 	"\x0ftransport.proto\x12\aleasefs\x1a\rforward.proto\x1a\thub.proto\x1a\n" +
-	"pair.proto\"\x8f\x01\n" +
+	"pair.proto\"\xa7\x01\n" +
 	"\fProbeMessage\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\bR\bdegraded\x12'\n" +
 	"\x0fhas_multiplexer\x18\n" +
 	" \x01(\bR\x0ehasMultiplexer\x12\x1d\n" +
 	"\n" +
 	"is_overdue\x18\v \x01(\bR\tisOverdue\x12\x1b\n" +
-	"\tlost_node\x18\f \x01(\tR\blostNode\"4\n" +
+	"\tlost_node\x18\f \x01(\tR\blostNode\x12\x16\n" +
+	"\x06region\x18\r \x01(\tR\x06region\"4\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xab\x01\n" +
 	"\bCallPart\x12\x0e\n" +

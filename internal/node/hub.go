@@ -58,6 +58,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	peers := newHubLinks(p)
 	peers.update(list)
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
+	server.SetRegion(hubConfig.Region)
 	blobServer := blob.NewServer(blob.Options{
 		GetWindowBytes: transport.GetWindowBytes,
 		Store:          objects,
@@ -68,6 +69,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Node:          hubConfig.Name,
 		Nodes:         listHubNames(list),
 		LeavingNodes:  list.GetLeaving(),
+		Region:        hubConfig.Region,
 		ShardCount:    hubConfig.ShardCount,
 		LeaseTerm:     time.Duration(hubConfig.LeaseTerm),
 		Scheduler:     p.scheduler,

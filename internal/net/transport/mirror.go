@@ -31,9 +31,10 @@ const (
 
 // Path is shared by the Conns that cross one link, so that each learns of the losses of all.
 type Path struct {
-	lossTime atomic.Int64 // 0 before the first loss
-	useTime  atomic.Int64 // of the last call that a user may have waited for
-	losses   lossNotices  // of hub nodes
+	lossTime atomic.Int64            // 0 before the first loss
+	useTime  atomic.Int64            // of the last call that a user may have waited for
+	losses   lossNotices             // of hub nodes
+	sites    atomic.Pointer[siteMap] // nil before the hub's regions have been surveyed
 }
 
 func (p *Path) noteUse() {

@@ -12,19 +12,24 @@ const dialErrorLogInterval = time.Minute
 type dialResult struct {
 	subchannel *subchannel
 	err        error
+	isMove     bool // the dial is to a nearer region
+}
+
+type dialState struct {
+	addressIndex           int // of the next dial
+	lastTime, errorLogTime time.Duration
 }
 
 // monitor is the goroutine that probes and replaces the subchannels of a Conn.
 // Dials overlap, one per probeInterval, so that none of them relies on TCP's retransmission of a SYN.
 type monitor struct {
 	*Conn
-	spare        *subchannel
-	dialResults  chan dialResult
-	addressIndex int // of the next dial
-	dialTime     time.Duration
-	errorLogTime time.Duration
-	checkTime    time.Duration
-	loss         appliedLoss
+	spare       *subchannel
+	dialResults chan dialResult
+	dials       dialState
+	checkTime   time.Duration
+	loss        appliedLoss
+	moves       moveState
 }
 
 func (m *monitor) run() {
@@ -52,7 +57,7 @@ func (m *monitor) run() {
 func (m *monitor) check(now time.Duration) time.Duration {
 	m.discardProbesAfterPause(now)
 	m.dropLostSubchannels()
-	if m.spare != nil && m.findFailure(m.spare, now) != nil {
+	if m.spare != nil && (m.findFailure(m.spare, now) != nil || m.sharesRegionNeedlessly(m.spare.address)) {
 		m.replaceSpare(nil)
 	}
 	if m.active != nil {
@@ -69,13 +74,13 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		if m.callCount.Load()+m.pollCount.Load()+m.waiterCount.Load() > 0 || m.isProbeRequested.Load() {
 			dialInterval = probeInterval
 		}
-		m.dialAfter(now, dialInterval, m.getLostAddress(now))
+		m.dialAfter(now, dialInterval, m.isLostAddress)
 	} else if m.needsSpare() {
 		dialInterval := idleDialInterval
 		if m.active.isDegraded.Load() {
 			dialInterval = probeInterval // several nodes may be degraded, and the calls fail until another is found
 		}
-		m.dialAfter(now, dialInterval, m.active.address)
+		m.dialAfter(now, dialInterval, func(address string) bool { return address == m.active.address || m.sharesRegionNeedlessly(address) })
 	}
 	if m.active == nil {
 		m.isProbeRequested.Store(false)
@@ -84,6 +89,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	}
 	m.sendProbes(now)
 	m.updateMirrors(now)
+	m.approachNearestRegion(now)
 
 	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
 	isQuiet := m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
@@ -148,25 +154,28 @@ func (m *monitor) needsSpare() bool {
 	return m.options.KeepSpare && len(*m.addresses.Load()) > 1 && (m.spare == nil || m.spare.isDegraded.Load())
 }
 
-// dialAfter starts a dial to the next address other than skippedAddress, unless one started within interval.
-func (m *monitor) dialAfter(now, interval time.Duration, skippedAddress string) {
-	if m.dialTime != 0 && now-m.dialTime < interval {
+// dialAfter starts a dial to the next address that is not skipped, unless one started within interval.
+func (m *monitor) dialAfter(now, interval time.Duration, isSkipped func(address string) bool) {
+	if m.dials.lastTime != 0 && now-m.dials.lastTime < interval {
 		return
 	}
-	m.dialTime = now
-	addresses := *m.addresses.Load()
-	if addresses[m.addressIndex%len(addresses)] == skippedAddress {
-		m.addressIndex++
+	m.dials.lastTime = now
+	addresses := m.getSites().sortAddresses(*m.addresses.Load())
+	for count := 0; count < len(addresses) && isSkipped(addresses[m.dials.addressIndex%len(addresses)]); count++ {
+		m.dials.addressIndex++
 	}
-	address := addresses[m.addressIndex%len(addresses)]
-	m.addressIndex++
+	m.startDial(addresses[m.dials.addressIndex%len(addresses)], false)
+	m.dials.addressIndex++
+}
+
+func (m *monitor) startDial(address string, isMove bool) {
 	m.tasks.Go(func() {
 		subchannel, err := dialSubchannel(m.ctx, &m.options, address, func() { notify(m.wakeSignal) })
 		if err != nil {
 			err = fmt.Errorf("connect to %s: %w", address, err)
 		}
 		select {
-		case m.dialResults <- dialResult{subchannel, err}:
+		case m.dialResults <- dialResult{subchannel, err, isMove}:
 		case <-m.ctx.Done():
 			if subchannel != nil {
 				subchannel.close()
@@ -185,8 +194,8 @@ func (m *monitor) acceptDialResult(result dialResult) {
 		m.mutex.Lock()
 		m.lastError = result.err
 		m.mutex.Unlock()
-		if m.errorLogTime == 0 || now-m.errorLogTime > dialErrorLogInterval {
-			m.errorLogTime = now
+		if m.dials.errorLogTime == 0 || now-m.dials.errorLogTime > dialErrorLogInterval {
+			m.dials.errorLogTime = now
 			m.options.Logger.Warn("cannot connect", "error", result.err)
 		}
 	case m.active == nil || m.isSuspect(now):
@@ -194,6 +203,8 @@ func (m *monitor) acceptDialResult(result dialResult) {
 		if m.spare != nil && (m.spare.probeTime != 0 || m.spare.address == m.active.address) {
 			m.replaceSpare(nil)
 		}
+	case result.isMove:
+		m.finishMove(result.subchannel, now)
 	case m.needsSpare() && result.subchannel.address != m.active.address:
 		m.replaceSpare(result.subchannel)
 	default:
@@ -216,7 +227,19 @@ func (m *monitor) replaceSpare(subchannel *subchannel) {
 
 // replaceActive closes the active subchannel because of cause, which is nil when the Conn is closed.
 func (m *monitor) replaceActive(subchannel *subchannel, cause error) {
-	previous := m.active
+	if previous := m.setActive(subchannel, cause); previous != nil {
+		previous.close()
+	}
+}
+
+// setActive returns the previous subchannel, which is still open.
+func (m *monitor) setActive(subchannel *subchannel, cause error) (previous *subchannel) {
+	if previous = m.active; subchannel != nil && m.getSites() != nil {
+		m.dials.addressIndex = 0
+	}
+	if previous != nil && cause != nil && m.getSites() != nil {
+		m.noteFailure(previous.address)
+	}
 	m.mutex.Lock()
 	m.active = subchannel
 	if previous != nil && cause != nil {
@@ -227,13 +250,11 @@ func (m *monitor) replaceActive(subchannel *subchannel, cause error) {
 		m.connectSignal = make(chan struct{})
 	}
 	m.mutex.Unlock()
-	if previous != nil {
-		previous.close()
-		if cause != nil {
-			m.options.Logger.Warn("disconnected", "address", previous.address, "cause", cause)
-		}
+	if previous != nil && cause != nil {
+		m.options.Logger.Warn("disconnected", "address", previous.address, "cause", cause)
 	}
 	if subchannel != nil {
 		m.options.Logger.Info("connected", "address", subchannel.address, "round_trip", subchannel.roundTrip)
 	}
+	return previous
 }

@@ -26,6 +26,6 @@ func TestDegradedNodeShortensTheDialInterval(t *testing.T) {
 			m.check(now)
 		}
 		m.tasks.Wait()
-		require.Equal(t, expectedDialCount, m.addressIndex)
+		require.Equal(t, expectedDialCount, m.dials.addressIndex)
 	}
 }

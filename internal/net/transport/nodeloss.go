@@ -17,11 +17,12 @@ const (
 
 var errNodeLost = errors.New("the node is silent, and another hub node has lost it too")
 
-// lossNotice is immutable.
+// lossNotice is one of a list, because a region's nodes fail together. One without a node only wakes the monitors.
 type lossNotice struct {
 	node       string
 	time       time.Duration
 	superseded chan struct{}
+	next       *lossNotice // set before superseded is closed
 }
 
 // lossNotices holds the latest notice. The zero value has one without a node.
@@ -42,50 +43,59 @@ func (n *lossNotices) getLatest() *lossNotice {
 func (n *lossNotices) publish(node string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	notice := &lossNotice{node: node, time: readClock(), superseded: make(chan struct{})}
 	if n.latest != nil {
+		n.latest.next = notice
 		close(n.latest.superseded)
 	}
-	n.latest = &lossNotice{node: node, time: readClock(), superseded: make(chan struct{})}
+	n.latest = notice
 }
 
-// appliedLoss is the last notice that a monitor has seen.
+// appliedLoss is what a monitor has learned from the notices.
 type appliedLoss struct {
-	notice  *lossNotice
-	address string // of a subchannel that it has ended
+	notice *lossNotice              // the last one that it has seen
+	times  map[string]time.Duration // of the last notice, by address
 }
 
 // ReportLostNode tells all clients that another hub node has failed. It does not block.
 func (s *Server) ReportLostNode(node string) { s.losses.publish(node) }
 
-// dropLostSubchannels applies the latest notice of the Path, once.
+// dropLostSubchannels applies each notice of the Path once.
 func (m *monitor) dropLostSubchannels() {
 	if m.options.Path == nil {
 		return
+	} else if m.loss.notice == nil {
+		m.loss = appliedLoss{m.options.Path.losses.getLatest(), map[string]time.Duration{}}
 	}
-	notice := m.options.Path.losses.getLatest()
-	if notice == m.loss.notice {
-		return
+	for latest := m.options.Path.losses.getLatest(); m.loss.notice != latest; {
+		m.loss.notice = m.loss.notice.next
+		m.applyNotice(m.loss.notice)
 	}
-	m.loss.notice = notice
+}
+
+func (m *monitor) applyNotice(notice *lossNotice) {
+	for address, site := range m.getSites() {
+		if site.node == notice.node {
+			m.loss.times[address] = notice.time
+		}
+	}
 	isLost := func(s *subchannel) bool {
 		return s != nil && s.peer.Node == notice.node && s.getReadTime() < notice.time-minLostSilence
 	}
 	if isLost(m.spare) {
-		m.loss.address = m.spare.address
+		m.loss.times[m.spare.address] = notice.time
 		m.replaceSpare(nil)
 	}
 	if isLost(m.active) {
-		m.loss.address = m.active.address
+		m.loss.times[m.active.address] = notice.time
 		m.promoteSpare(errNodeLost)
 	}
 }
 
-// getLostAddress returns the address that dials skip, or "".
-func (m *monitor) getLostAddress(now time.Duration) string {
-	if m.loss.notice == nil || now-m.loss.notice.time > lostAddressMemory {
-		m.loss.address = ""
-	}
-	return m.loss.address
+// isLostAddress reports whether dials skip address.
+func (m *monitor) isLostAddress(address string) bool {
+	noticeTime, isFound := m.loss.times[address]
+	return isFound && readClock()-noticeTime <= lostAddressMemory
 }
 
 // watchLosses returns a channel that is closed at the next notice, or nil without a Path.

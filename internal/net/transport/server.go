@@ -43,6 +43,7 @@ type Server struct {
 	mirrors     mirrorService
 	direct      directConns
 	losses      lossNotices
+	region      string   // fixed before Serve
 	contacts    sync.Map // *contactTimes by office
 }
 
@@ -99,6 +100,9 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // SetDegraded advises the clients that have an alternative to move to another node.
 func (s *Server) SetDegraded(isDegraded bool) { s.isDegraded.Store(isDegraded) }
+
+// SetRegion precedes Serve. Filers prefer the nodes of their nearest region.
+func (s *Server) SetRegion(region string) { s.region = region }
 
 // Close closes all connections and waits for the handlers in progress.
 func (s *Server) Close() {
@@ -230,17 +234,17 @@ func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 			client.replyIfSilentSince(0)
 		}
 	}()
-	for notice, lostNode := s.server.losses.getLatest(), ""; ; {
+	for notice, lostNode, region := s.server.losses.getLatest(), "", s.server.region; ; region = "" {
 		isDegraded := s.server.isDegraded.Load()
 		client.reportedDegraded.Store(isDegraded)
-		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded, HasMultiplexer: true, LostNode: lostNode}); err != nil {
+		if err := stream.Send(&api.ProbeMessage{Degraded: isDegraded, HasMultiplexer: true, LostNode: lostNode, Region: region}); err != nil {
 			return err
 		}
 		select {
 		case <-client.replySignal:
 			lostNode = ""
 		case <-notice.superseded:
-			notice = s.server.losses.getLatest()
+			notice = notice.next
 			lostNode = notice.node
 		case <-stream.Context().Done():
 			return nil

@@ -36,6 +36,7 @@ type subchannel struct {
 	exchange       api.Multiplexer_ExchangeClient // nil if the peer is of a release without the service
 	multiplexer    *multiplexClient
 	roundTrip      time.Duration
+	region         string // empty unless the peer has one
 	peer           pki.Identity
 	peerGeneration uint64
 
@@ -207,6 +208,7 @@ func (s *subchannel) performHandshake(options *DialOptions) (api.Liveness_ProbeC
 	if err != nil {
 		return nil, err
 	}
+	s.region = message.GetRegion()
 	s.isDegraded.Store(message.GetDegraded())
 	// The handshake takes one round trip, and the HTTP/2 preface with the first probe takes two.
 	s.roundTrip = min(handshakeTime-startTime, (readClock()-handshakeTime)/2, maxRoundTripEstimate)

@@ -79,9 +79,14 @@ type testHub struct {
 }
 
 func (d deployment) startHub(name string, roundTrip time.Duration) *testHub {
+	return d.startRegionalHub(name, "", roundTrip)
+}
+
+func (d deployment) startRegionalHub(name, region string, roundTrip time.Duration) *testHub {
 	released := make(chan struct{})
 	hub := &testHub{pollSignals: make(chan struct{}, 10000), releasePolls: sync.OnceFunc(func() { close(released) })}
 	hub.server = transport.NewServer(d.issue(pki.Identity{Role: pki.RoleHub, Node: name}), transport.AnyHub, transport.AnyEdge)
+	hub.server.SetRegion(region)
 	hub.server.ServeControl(func(office string, request *api.HubRequest) *api.HubResponse {
 		if request.GetWatch() != nil {
 			hub.pollSignals <- struct{}{}
