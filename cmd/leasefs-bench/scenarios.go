@@ -21,7 +21,7 @@ const (
 	megabyte = 1_000_000
 	gigabyte = 1000 * megabyte
 
-	victimUsage = "nodes that fail: filer (the busiest office's primary), hub (a leader of some shards), or filer,hub"
+	victimUsage = "nodes that fail: filer (the busiest office's primary), hub (a leader of some shards), region (every third hub node), or two such as filer,hub"
 )
 
 func (r *runner) addScenarioCommands(root *cobra.Command) {
@@ -41,6 +41,12 @@ func (r *runner) addScenarioCommands(root *cobra.Command) {
 	addPeakFlags(flags, failover)
 	flags.StringSliceVar(&failover.Victims, "victim", []string{peak.VictimFiler}, victimUsage)
 	flags.BoolVar(&failover.IsFailureSilent, "silent", false, "freeze each victim before killing it, as if it had lost power; a victim on its own machine always is")
+
+	storeOutage := &peak.MorningPeak{}
+	flags = r.addCommand(root, "store-outage", "Run the morning peak and cut off the object store, which --up-flag must name as an S3 URL", storeOutage)
+	addPeakFlags(flags, storeOutage)
+	flags.DurationVar(&storeOutage.StoreOutage, "store-outage", 5*time.Minute, "length of the outage, in the middle of the schedule")
+	flags.BoolVar(&storeOutage.IsFailureSilent, "silent", false, "drop the packets instead of closing the connections")
 
 	reconnect := &transfers.Reconnect{}
 	flags = r.addCommand(root, "reconnect", "Heal the links of offices that have many leases and modified files", reconnect)
@@ -158,6 +164,7 @@ func addPeakFlags(flags *pflag.FlagSet, morningPeak *peak.MorningPeak) {
 	flags.UintVar(&morningPeak.HeadMegabits, "head-megabits", 0, "link rate of the busiest office in Mbit/s (default 50)")
 	flags.DurationVar(&morningPeak.PreviousDay, "previous-day", 0, "first work for this long, and then wait until the links are quiet")
 	addCountFlag(flags, &morningPeak.NightMegabits, "night-megabits", 50, "link rate in Mbit/s during that wait; a higher one shortens it")
+	flags.Var(&morningPeak.HubRTT, "hub-rtt", "put the hub nodes into three regions with this range of round trips (with --victim region: 30ms..80ms)")
 	flags.StringVar(&morningPeak.TracePath, "trace", "", "write a CSV file with the times, the ideal and the parts of each open")
 	flags.DurationVar(&morningPeak.IdleTime, "idle", 0, "also measure the change feed, and the idle cluster for this long at the end")
 }

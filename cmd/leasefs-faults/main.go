@@ -95,11 +95,12 @@ func newResumeTimesCommand() *cobra.Command {
 	directory := command.Flags().String("directory", devcluster.DefaultDirectory, "directory of an idle cluster")
 	repeatCount := command.Flags().Int("repeats", 5, "number of times that each failure is injected")
 	outage := command.Flags().Duration("outage", 30*time.Second, "how long a link stays cut")
+	filter := command.Flags().String("only", "", "measure only the rows whose names contain this text, such as hub")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *repeatCount < 1 {
 			return fmt.Errorf("--repeats %d is below the minimum of 1", *repeatCount)
 		}
-		return faulttest.MeasureResumeTimes(command.Context(), command.OutOrStdout(), *directory, *repeatCount, *outage)
+		return faulttest.MeasureResumeTimes(command.Context(), command.OutOrStdout(), *directory, *filter, *repeatCount, *outage)
 	}
 	return command
 }

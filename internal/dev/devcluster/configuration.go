@@ -81,6 +81,7 @@ func (c *Cluster) writeConfigurations() error {
 		err := hub.writeConfiguration(authority, &config.Hub{
 			Node:        hub.describeNode(c.getHubAddress(index)),
 			ObjectStore: cmp.Or(c.options.ObjectStore, c.layout.join("objects")),
+			Region:      c.formatRegion(index),
 			ShardCount:  c.options.ShardCount,
 			LeaseTerm:   c.options.LeaseTerm,
 			Hubs:        hubAddresses,

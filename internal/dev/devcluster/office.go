@@ -51,6 +51,7 @@ func (c *Cluster) addOffice(index int) error {
 		smb: wanem.NewLink(wanem.Conditions{}),
 	}
 	c.offices = append(c.offices, o)
+	o.wan.SetDetours(c.computeDetours(index))
 	var errs []error
 	for machineIndex, suffix := range filerSuffixes {
 		machine := c.addNode(o.name+suffix, pki.RoleEdge)

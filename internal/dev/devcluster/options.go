@@ -120,9 +120,6 @@ func (o *Options) Validate() error {
 	if o.Directory == "" {
 		return errors.New("--directory is empty")
 	}
-	if o.HubRTT.Max > 0 && o.Placement != nil {
-		return errors.New("--hub-rtt needs all hub nodes on this machine, so it excludes --machines")
-	}
 	return errors.Join(
 		checkFlag("offices", cmp.Or(o.OfficeCount, 1), 1, MaxOfficeCount),
 		checkFlag("hubs", cmp.Or(o.HubCount, 1), 1, config.MaxHubCount),

@@ -102,6 +102,7 @@ func (q *queue) reserve(conditions Conditions, byteCount int, maxWait time.Durat
 type Link struct {
 	conditions atomic.Pointer[Conditions]
 	queues     [2]queue
+	detours    map[netip.AddrPort]time.Duration // see SetDetours
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -126,6 +127,9 @@ func (l *Link) Conditions() Conditions { return *l.conditions.Load() }
 
 // SetConditions applies validated conditions. Loss takes effect only after AttachTunnel.
 func (l *Link) SetConditions(conditions Conditions) { l.conditions.Store(&conditions) }
+
+// SetDetours adds to the round trip to each of some servers. It precedes Forward and the tunnels.
+func (l *Link) SetDetours(roundTrips map[netip.AddrPort]time.Duration) { l.detours = roundTrips }
 
 // DeliveredBytes counts the TCP payload of proxied streams and the full size of IP packets.
 func (l *Link) DeliveredBytes(direction Direction) uint64 {

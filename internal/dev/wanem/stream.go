@@ -51,7 +51,7 @@ func (l *Link) proxyConnection(ctx context.Context, client *net.TCPConn, target 
 	defer cancel()
 	defer client.Close()
 	context.AfterFunc(ctx, func() { client.Close() })
-	if !l.waitForHandshake(ctx, client) {
+	if !l.waitForHandshake(ctx, client) || !sleepUntil(ctx, time.Now().Add(l.detours[target])) {
 		return
 	}
 	dialer := net.Dialer{Control: l.limitReceiveBuffer}
@@ -65,7 +65,7 @@ func (l *Link) proxyConnection(ctx context.Context, client *net.TCPConn, target 
 	var directions sync.WaitGroup
 	for direction, ends := range [2][2]*net.TCPConn{Up: {client, server.(*net.TCPConn)}, Down: {server.(*net.TCPConn), client}} {
 		s := &stream{
-			link: l, direction: Direction(direction), source: ends[0], destination: ends[1],
+			link: l, direction: Direction(direction), source: ends[0], destination: ends[1], detour: l.detours[target],
 			appended: make(chan struct{}, 1), removed: make(chan struct{}, 1),
 		}
 		directions.Go(func() { s.readSegments(ctx) })
@@ -110,6 +110,7 @@ type segment struct {
 type stream struct {
 	link                *Link
 	direction           Direction
+	detour              time.Duration // added to the link's round trip
 	source, destination *net.TCPConn
 	appended, removed   chan struct{}
 	isStalled           atomic.Bool // a cut has stopped the stream, and it has not been retransmitted yet
@@ -117,6 +118,12 @@ type stream struct {
 	mutex         sync.Mutex // guards the fields below
 	segments      []segment
 	inFlightBytes int
+}
+
+func (s *stream) getConditions() Conditions {
+	conditions := s.link.Conditions()
+	conditions.RTT += s.detour
+	return conditions
 }
 
 func notify(signal chan struct{}) {
@@ -143,7 +150,7 @@ func (s *stream) readSegments(ctx context.Context) {
 		if isWritten {
 			continue
 		}
-		conditions := s.link.Conditions()
+		conditions := s.getConditions()
 		departureTime, _ := s.link.queues[s.direction].reserve(conditions, len(data), math.MaxInt64)
 		s.mutex.Lock()
 		s.segments = append(s.segments, segment{data, departureTime.Add(conditions.RTT / 2)})
@@ -161,7 +168,7 @@ func (s *stream) writeDirectly(data []byte) bool {
 	s.mutex.Lock()
 	isIdle := s.inFlightBytes == 0
 	s.mutex.Unlock()
-	if conditions := s.link.Conditions(); !isIdle || conditions.IsCut[s.direction] || conditions.RTT != 0 || conditions.BitsPerSecond != 0 {
+	if conditions := s.getConditions(); !isIdle || conditions.IsCut[s.direction] || conditions.RTT != 0 || conditions.BitsPerSecond != 0 {
 		return false
 	}
 	byteCount, err := s.destination.Write(data)
@@ -204,7 +211,7 @@ func (s *stream) readSegment() (data []byte, isWritten bool) {
 // the destination does not read or the link is cut.
 func (s *stream) waitForWindow(ctx context.Context) bool {
 	for {
-		conditions := s.link.Conditions()
+		conditions := s.getConditions()
 		window := maxSegmentBytes
 		switch {
 		case s.isStalled.Load() || conditions.IsCut[s.direction]:

@@ -1,15 +1,18 @@
 package wanem
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -34,7 +37,9 @@ type tunnel struct {
 	// classify returns the direction of a packet read from the device, and may rewrite it.
 	classify func(packet []byte) (direction Direction, ok bool)
 	send     [2]func(packet []byte) (int, error)
-	inFlight [2]chan segment
+	// serverAddress is valid if the packets have another address in its place.
+	serverAddress netip.Addr
+	inFlight      [2]map[time.Duration]chan segment // by detour, so that each is in order of delivery
 }
 
 // AttachTunnel switches the link from proxied streams to packets. Open connections are closed.
@@ -52,7 +57,7 @@ func (l *Link) AttachTunnel(address, serverAddress netip.Addr, serverPorts []uin
 		device.Close()
 		return fmt.Errorf("route %s through %s: %w", address, name, err)
 	}
-	t := &tunnel{link: l, device: device, send: [2]func([]byte) (int, error){device.Write, device.Write}}
+	t := &tunnel{link: l, device: device, serverAddress: serverAddress, send: [2]func([]byte) (int, error){device.Write, device.Write}}
 	t.classify = func(packet []byte) (Direction, bool) {
 		port, ok := reflectPacket(packet)
 		if slices.Contains(serverPorts, port) {
@@ -68,8 +73,14 @@ func (l *Link) AttachTunnel(address, serverAddress netip.Addr, serverPorts []uin
 func (t *tunnel) start(cleanUp func()) {
 	var goroutines sync.WaitGroup
 	for direction := range t.inFlight {
-		t.inFlight[direction] = make(chan segment, maxPacketsInFlight)
-		goroutines.Go(func() { t.deliverPackets(Direction(direction)) })
+		t.inFlight[direction] = map[time.Duration]chan segment{}
+		for _, detour := range append(slices.Collect(maps.Values(t.link.detours)), 0) {
+			if t.inFlight[direction][detour] == nil {
+				packets := make(chan segment, maxPacketsInFlight)
+				t.inFlight[direction][detour] = packets
+				goroutines.Go(func() { t.deliverPackets(Direction(direction), packets) })
+			}
+		}
 	}
 	goroutines.Go(t.readPackets)
 	t.link.goroutines.Go(func() {
@@ -159,17 +170,31 @@ func (t *tunnel) readPackets() {
 		if !ok {
 			continue
 		}
+		detour := t.findDetour(buffer[:size], direction)
 		select {
-		case t.inFlight[direction] <- segment{append([]byte(nil), buffer[:size]...), departureTime.Add(conditions.RTT / 2)}:
+		case t.inFlight[direction][detour] <- segment{append([]byte(nil), buffer[:size]...), departureTime.Add((conditions.RTT + detour) / 2)}:
 		default:
 		}
 	}
 }
 
-func (t *tunnel) deliverPackets(direction Direction) {
+// findDetour returns the detour to the server of an IPv4 TCP packet.
+func (t *tunnel) findDetour(packet []byte, direction Direction) time.Duration {
+	addressOffset, portOffset := 12, int(packet[0]&0x0f)*4
+	if direction == Up {
+		addressOffset, portOffset = addressOffset+4, portOffset+2
+	}
+	if len(t.link.detours) == 0 || len(packet) < portOffset+2 {
+		return 0
+	}
+	address := cmp.Or(t.serverAddress, netip.AddrFrom4([4]byte(packet[addressOffset:])))
+	return t.link.detours[netip.AddrPortFrom(address, binary.BigEndian.Uint16(packet[portOffset:]))]
+}
+
+func (t *tunnel) deliverPackets(direction Direction, packets <-chan segment) {
 	for {
 		select {
-		case packet := <-t.inFlight[direction]:
+		case packet := <-packets:
 			if !sleepUntil(t.link.ctx, packet.deliveryTime) {
 				return
 			}

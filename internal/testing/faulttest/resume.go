@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +33,8 @@ type resumeBenchmark struct {
 }
 
 // MeasureResumeTimes injects each failure repeatCount times into an idle cluster with at least two offices,
-// and prints how long saves, opens and uploads took to resume. A link stays cut for outage.
-func MeasureResumeTimes(ctx context.Context, output io.Writer, directory string, repeatCount int, outage time.Duration) error {
+// and prints how long saves, opens and uploads took to resume. A link stays cut for outage. It skips the rows whose names lack filter.
+func MeasureResumeTimes(ctx context.Context, output io.Writer, directory, filter string, repeatCount int, outage time.Duration) error {
 	b := &resumeBenchmark{run: run{Options: Options{Directory: directory}}, ctx: ctx, outage: outage}
 	fmt.Fprintf(output, "%-42s %7s %7s %7s %7s\n", "seconds from", "target", "minimum", "median", "maximum")
 	type measurement = func(*devcluster.Status) (time.Duration, error)
@@ -46,10 +47,13 @@ func MeasureResumeTimes(ctx context.Context, output io.Writer, directory string,
 		{"pausing the primary to a save", 3 * time.Second, b.newFilerScenario(devcluster.ActionPause, true)},
 		{"killing the standby to a save", 3 * time.Second, b.newFilerScenario(devcluster.ActionKill, false)},
 		{"pausing the standby to a save", 3 * time.Second, b.newFilerScenario(devcluster.ActionPause, false)},
-		{"killing a hub leader to 64 lease moves", 2 * time.Second, b.newHubScenario(devcluster.ActionKill)},
-		{"pausing a hub leader to 64 lease moves", 2 * time.Second, b.newHubScenario(devcluster.ActionPause)},
+		{"killing a hub leader to 64 lease moves", time.Second, b.newHubScenario(devcluster.ActionKill)},
+		{"pausing a hub leader to 64 lease moves", time.Second, b.newHubScenario(devcluster.ActionPause)},
 		{"the link's return to a save's commit", 3 * time.Second, b.measureLinkReturn},
 	} {
+		if !strings.Contains(scenario.name, filter) {
+			continue
+		}
 		var durations []time.Duration
 		for range repeatCount {
 			sleep(ctx, 3*time.Second) // connections and leaders converge

@@ -68,7 +68,7 @@ func (r *peakRun) describeCircumstance(officeIndex int, startTime, endTime time.
 	switch filerFailureTime := r.getFailureTime(VictimFiler); {
 	case officeIndex == 0 && isSoonAfter(filerFailureTime):
 		return fmt.Sprintf("when: within %s of the office's failover", failoverTimeout)
-	case isSoonAfter(r.getFailureTime(VictimHub)):
+	case isSoonAfter(r.getFailureTime(VictimHub)) || isSoonAfter(r.getFailureTime(VictimRegion)):
 		return fmt.Sprintf("when: within %s of the hub failure", failoverTimeout)
 	case officeIndex == 0 && endTime >= filerFailureTime:
 		return "when: the office has no standby"

@@ -15,8 +15,9 @@ import (
 
 // The values of MorningPeak.Victims.
 const (
-	VictimFiler = "filer"
-	VictimHub   = "hub"
+	VictimFiler  = "filer"
+	VictimHub    = "hub"
+	VictimRegion = "region"
 )
 
 const (
@@ -75,7 +76,7 @@ func (r *peakRun) prepareDisturbances(ctx context.Context) error {
 		}
 	}
 	for _, victim := range r.scenario.Victims {
-		r.env.AddParameter("failure", "a %s node, after %s", victim, r.getFailureTime(victim))
+		r.env.AddParameter("failure", "a %s, after %s", victim, r.getFailureTime(victim))
 		r.addDisturbance(r.getFailureTime(victim), func(ctx context.Context) error {
 			if err := r.killVictim(ctx, victim); err != nil || victim != VictimFiler {
 				return err
@@ -105,13 +106,22 @@ func (r *peakRun) killVictim(ctx context.Context, victim string) error {
 			node = statuses[o].Primary
 		}
 	}
-	if !isLocal {
+	nodes := []string{node}
+	if victim == VictimRegion {
+		status, err := r.cluster.ReadMachineStatus(ctx)
+		if err != nil {
+			return err
+		}
+		nodes = r.listRegionNodes(status)
+	} else if !isLocal {
 		return nil
 	}
 	// A child process would close its copies of the open files, and so wait for the frozen filer.
 	sendAction := func(action devcluster.Action) error {
-		_, err := devcluster.Send(ctx, r.cluster.Directory, devcluster.Request{Action: action, Target: node})
-		return err
+		return bench.RunForEach(ctx, nodes, len(nodes), func(node string) error {
+			_, err := devcluster.Send(ctx, r.cluster.Directory, devcluster.Request{Action: action, Target: node})
+			return err
+		})
 	}
 	if isSilent || r.scenario.IsFailureSilent {
 		if err := errors.Join(sendAction(devcluster.ActionPause), group.SleepUntil(ctx, time.Now().Add(silentTime))); err != nil {

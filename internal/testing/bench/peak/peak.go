@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"leasefs/internal/dev/devcluster"
 	"leasefs/internal/testing/bench"
 	"leasefs/internal/testing/bench/group"
 	"leasefs/internal/testing/bench/report"
@@ -73,8 +74,12 @@ type MorningPeak struct {
 	Backlog bench.Backlog
 	// Outage, if not 0, is the minimum length of that office's outage, which then starts before the tree is seeded.
 	Outage time.Duration
-	// Victims are the nodes that fail, VictimFiler or VictimHub: the first halfway, the second after three quarters.
+	// Victims are the nodes that fail, VictimFiler, VictimHub or VictimRegion: the first halfway, the second after three quarters.
 	Victims []string
+	// HubRTT, if not zero, puts the hub nodes into regions with these round trips.
+	HubRTT devcluster.RTTRange
+	// StoreOutage, if not 0, is how long the object store is cut off in the middle of the schedule.
+	StoreOutage time.Duration
 	// IsFailureSilent freezes the victims before it kills them, so that they send no resets, as after a power loss.
 	IsFailureSilent bool
 	// IdleTime, if not 0, is how long the idle cluster is measured at the end. A further office then opens
@@ -96,6 +101,7 @@ type peakRun struct {
 	arrivals  []arrival // of all machines
 	documents []*workload.Document
 
+	storeOutage  *storeOutage // nil without one
 	disturbances []func(ctx context.Context) error
 	startTime    time.Time
 	mutex        sync.Mutex // guards record
@@ -166,8 +172,8 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 			p.OfficeCount, p.Duration, p.IdleTime, p.PreviousDay)
 	}
 	for index, victim := range p.Victims {
-		if victim != VictimFiler && victim != VictimHub || slices.Index(p.Victims, victim) != index {
-			return nil, fmt.Errorf("--victim %q: expected %q, %q or both", p.Victims, VictimFiler, VictimHub)
+		if !slices.Contains([]string{VictimFiler, VictimHub, VictimRegion}, victim) || slices.Index(p.Victims, victim) != index || index > 1 {
+			return nil, fmt.Errorf("--victim %q: expected one or two of %q, %q and %q", p.Victims, VictimFiler, VictimHub, VictimRegion)
 		}
 	}
 	r := &peakRun{env: e, scenario: p, schedule: newSchedule(e.Seed, p.OfficeCount, p.WriteOpenCount, p.Duration)}
@@ -210,7 +216,11 @@ func (p MorningPeak) prepare(ctx context.Context, e *bench.Environment) (*peakRu
 	for range p.ImporterCount - 1 {
 		rtts = append(rtts, bench.NearbyRTT)
 	}
-	var err error
+	r.prepareRegions()
+	err := r.prepareStoreOutage()
+	if err != nil {
+		return nil, err
+	}
 	if r.cluster, err = e.StartCluster(ctx, rtts); err != nil {
 		return nil, err
 	}
@@ -450,12 +460,13 @@ func (r *peakRun) runArrival(a arrival, c workload.Client) {
 	if isCounted {
 		r.updateRecord(func(record *peakRecord) { record.Outcomes = append(record.Outcomes, opened) })
 	}
-	switch {
+	switch _, isViolation := errors.AsType[*report.Violation](err); {
 	case isInterrupted:
 		r.updateRecord(func(record *peakRecord) { record.InterruptedCount++ })
 		if a.isWrite {
 			session.Abandon()
 		}
+	case r.storeOutage.mayFail(opened) && !isViolation:
 	case !a.isWrite || !opened.Session.IsRefused: // summarize judges refusals
 		r.env.RecordError(opened.formatLabel(), err)
 	}

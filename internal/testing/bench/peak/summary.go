@@ -87,7 +87,9 @@ func (r *peakRun) addOutcomes(outcomes []outcome, documents map[string]*workload
 	var readOpens, writeOpens []measuredOpen
 	inUseCount := 0
 	for _, o := range outcomes {
-		if o.IsFailed {
+		if r.addStoreOutageSamples(o) {
+			continue
+		} else if o.IsFailed {
 			o.WaitTime, o.AbsoluteTime = report.InfiniteDuration, report.InfiniteDuration
 		}
 		if o.Session == nil {
@@ -108,6 +110,7 @@ func (r *peakRun) addOutcomes(outcomes []outcome, documents map[string]*workload
 	opens := slices.Concat(readOpens, writeOpens)
 	for _, o := range opens {
 		r.addOpen(o)
+		r.addRegionSamples(o)
 	}
 	r.compareWithIdeal(writeOpens)
 	r.addCauses(writeOpens)
