@@ -190,6 +190,8 @@ func writeReport(output io.Writer, c *checker) error {
 		findingCount += len(v.findings)
 	}
 	fmt.Fprint(output, &summary)
+	fmt.Fprintf(output, "total: %d saves, %d transactions, %d faults, %d findings\n",
+		len(c.getSuccesses(kindSave, kindSetSave)), len(c.getSuccesses(kindTransaction)), len(c.byKind[kindFault]), findingCount)
 	if findingCount > 0 {
 		return fmt.Errorf("the record has %d findings", findingCount)
 	}

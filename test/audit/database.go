@@ -122,7 +122,7 @@ func createDatabases(office string, mount mountShare) error {
 func runDatabaseLoad(ctx context.Context, office string, mount mountShare, firstUID int, rate float64) {
 	defer syscall.Umask(syscall.Umask(0))
 	generateArrivals(ctx, rate, func() {
-		index, userIndex := rand.N(databaseCount), rand.N(len(userNames))
+		index, userIndex := rand.N(databaseCount), rand.N(editorCount)
 		if rand.N(2) == 0 { // Several connections of one office meet in its four busiest databases.
 			index = (hashString(office)*len(journalModes) + rand.N(len(journalModes))) % databaseCount
 		}

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -45,7 +47,7 @@ func (c *localCluster) getStatus() (status clusterStatus, err error) {
 	return status, err
 }
 
-// runSteps runs a script of steps that are separated by semicolons. A step is `sleep DURATION`, `store ACTION` or
+// runSteps runs a script of steps that are separated by semicolons. A step is `sleep DURATION`, `store ACTION`, `rewind NODE` or
 // the arguments of `leasefs dev`.
 func (c *localCluster) runSteps(script string) (err error) {
 	for step := range strings.SplitSeq(script, ";") {
@@ -56,6 +58,8 @@ func (c *localCluster) runSteps(script string) (err error) {
 			time.Sleep(duration)
 		case "store":
 			err = c.controlStore(words[1])
+		case "rewind":
+			err = c.rewindDisk(words[1])
 		default:
 			_, err = runProgram(c.binary, append(append([]string{"dev"}, words...), "--directory", c.directory)...)
 		}
@@ -64,6 +68,17 @@ func (c *localCluster) runSteps(script string) (err error) {
 		}
 	}
 	return nil
+}
+
+// rewindDisk replaces the data directory of a stopped node by an earlier copy. If there is none, it makes one.
+func (c *localCluster) rewindDisk(node string) error {
+	data := filepath.Join(c.directory, "nodes", node, "data")
+	if _, err := os.Stat(data + ".old"); err != nil {
+		_, err := runProgram("cp", "--archive", "--sparse=always", data, data+".old")
+		return err
+	}
+	recordEvent(event{Kind: kindOldDisk, Target: node}, nil)
+	return errors.Join(os.RemoveAll(data), os.Rename(data+".old", data))
 }
 
 func (c *localCluster) controlStore(action string) error {
@@ -109,8 +124,11 @@ func (c *localCluster) repeatFaults(ctx context.Context, plan faultPlanner, mean
 		faultType, office, script := plan(status)
 		script = strings.ReplaceAll(script, "WAIT", fmt.Sprint("sleep ", rand.N(maximumDuration).Round(time.Millisecond)))
 		e := event{Kind: kindFault, Start: getTime(), Office: office, Detail: faultType, Target: script}
-		e.KeepsLeases = (faultType == faultFiler || faultType == faultStandby) && strings.Count(script, ";") == 2 && !strings.HasPrefix(script, "cut") &&
-			slices.ContainsFunc(status.Offices, func(pair officeStatus) bool { return pair.Name == office && pair.Paired })
+		if faultType == faultFiler || faultType == faultStandby {
+			isPaired := slices.ContainsFunc(status.Offices, func(pair officeStatus) bool { return pair.Name == office && pair.Paired })
+			e.MayLoseMemory = !isPaired || strings.Count(script, "kill") > 1
+			e.KeepsLeases = !e.MayLoseMemory && !strings.HasPrefix(script, "cut")
+		}
 		err = c.runSteps(script)
 		recordEvent(e, nil)
 		if err != nil {
@@ -118,6 +136,9 @@ func (c *localCluster) repeatFaults(ctx context.Context, plan faultPlanner, mean
 		}
 	}
 }
+
+// diskScripts restart a node with an empty or an old disk. Half of the rewinds only make the copy, so that script is listed twice.
+var diskScripts = []string{"wipe NODE; WAIT; start NODE", "kill NODE; rewind NODE; WAIT; start NODE", "kill NODE; rewind NODE; WAIT; start NODE"}
 
 func planLinkFault(status clusterStatus) (faultType, office, script string) {
 	office = pickElement(status.Offices).Name
@@ -142,7 +163,7 @@ func planFilerFault(status clusterStatus) (faultType, office, script string) {
 		"cut OFFICE --path lan; WAIT; heal OFFICE --path lan",
 	}
 	if pair.Paired { // The promises assume that a disk is lost only while its partner is in sync.
-		scripts = append(scripts, "wipe NODE; WAIT; start NODE")
+		scripts = append(scripts, diskScripts...)
 	}
 	faultType, script = faultFiler, pickElement(scripts)
 	node, partner := pair.Primary, pair.Standby
@@ -160,7 +181,7 @@ func planHubFault(status clusterStatus) (faultType, office, script string) {
 	scripts := []string{"kill NODE; WAIT; start NODE", "pause NODE; WAIT; resume NODE"}
 	hubs := status.Nodes[:3]
 	if hubs[0].Ready && hubs[1].Ready && hubs[2].Ready {
-		scripts = append(scripts, "wipe NODE; WAIT; start NODE")
+		scripts = append(scripts, diskScripts...)
 	} else {
 		faultType = faultHub
 	}

@@ -11,27 +11,45 @@ import (
 	"time"
 )
 
-// A file set is a shapefile or a file geodatabase. Its state is the content IDs of its members, separated by commas.
+// A file set is a shapefile, a file geodatabase or a shared model. Its state is the content IDs of its members, separated by commas.
 const (
 	setDirectory = "sets"
-	setCount     = 36
+	setCount     = 48
 )
 
 var (
 	shapefileSuffixes   = []string{".shp", ".shx", ".dbf"}
 	geodatabaseSuffixes = []string{".gdb/a00000001.gdbtable", ".gdb/a00000001.gdbtablx", ".gdb/a00000002.gdbtable"}
+	// The directories are in different shards, so the hub stages a save of several members.
+	nestedSuffixes = []string{".gdb/a00000001.gdbtable", ".gdb/north/a00000002.gdbtable", ".gdb/south/a00000003.gdbtable"}
+	modelSuffixes  = []string{".rvt", "_backup/eperms.dat", "_backup/history.dat"}
 )
 
 // getMemberSuffixes accepts the stem of a set or of its copy, or the path of a member.
 func getMemberSuffixes(stem string) []string {
-	if strings.HasPrefix(stem, setDirectory+"/parcels") {
+	switch {
+	case strings.HasPrefix(stem, setDirectory+"/parcels"):
 		return geodatabaseSuffixes
+	case strings.HasPrefix(stem, setDirectory+"/survey"):
+		return nestedSuffixes
+	case strings.HasPrefix(stem, modelPrefix):
+		return modelSuffixes
 	}
 	return shapefileSuffixes
 }
 
 func getSetStem(index int) string {
-	return fmt.Sprintf("%s/%s%d", setDirectory, []string{"roads", "roads", "parcels"}[index%3], index)
+	return fmt.Sprintf("%s/%s%d", setDirectory, []string{"roads", "roads", "parcels", "survey"}[index%4], index)
+}
+
+func listSetStems() (stems []string) {
+	for index := range setCount {
+		stems = append(stems, getSetStem(index))
+	}
+	for index := range modelCount {
+		stems = append(stems, getModelStem(index))
+	}
+	return stems
 }
 
 // editFileSet opens all members with flags, and saves saveCount times. A new set gets all members, any other a random subset.
@@ -103,14 +121,13 @@ func (s *session) saveMembers(handles []file, state []string, changedIndexes []i
 	return err
 }
 
-// checkFileSets requires that write-opens, the final members and the copies with one suffix show a state that a program
-// has saved, and that every acknowledged save is an ancestor of a final state.
-func (c *checker) checkFileSets(v *verdict) {
+// indexSetSaves returns a function that finds the save of a state, which may be a part of a save that has failed.
+func (c *checker) indexSetSaves() func(state string) event {
 	saves := map[string]event{}
 	for _, e := range c.getEvents(kindSetWrite, kindSetSave) {
 		saves[e.Content] = e
 	}
-	findSave := func(state string) event {
+	return func(state string) event {
 		if save, isFound := saves[state]; isFound {
 			return save
 		}
@@ -121,6 +138,12 @@ func (c *checker) checkFileSets(v *verdict) {
 		}
 		return event{}
 	}
+}
+
+// checkFileSets requires that write-opens, the final members and the copies with one suffix show a state that a program
+// has saved, and that every acknowledged save is an ancestor of a final state.
+func (c *checker) checkFileSets(v *verdict) {
+	findSave := c.indexSetSaves()
 	finalSets, kept := c.getFinalSets(), map[string]bool{}
 	for _, e := range slices.Concat(c.getSuccesses(kindSetOpen), finalSets) {
 		v.require(findSave(e.Content).Content != "", "a file set has members that no program had together", e)
@@ -132,6 +155,36 @@ func (c *checker) checkFileSets(v *verdict) {
 	}
 	for _, save := range c.getSuccesses(kindSetSave) {
 		v.require(kept[save.Content], "an acknowledged save of a file set is in no set and no copy of a set", save)
+	}
+}
+
+// checkSetOpens requires that a write-open sees each earlier save of the final set, unless it can continue its office's branch.
+func (c *checker) checkSetOpens(v *verdict) {
+	findSave, opens, saves := c.indexSetSaves(), c.getSuccesses(kindSetOpen), c.getEvents(kindSetSave)
+	for _, final := range c.getFinalSets() {
+		var lineage []event // From the last save to the first.
+		indexes := map[string]int{}
+		for state := final.Content; state != ""; state = findSave(state).Parent {
+			indexes[state], lineage = len(lineage), append(lineage, findSave(state))
+		}
+		for _, open := range opens {
+			if open.Path != final.Path {
+				continue
+			}
+			state := open.Content
+			for _, isShared := indexes[state]; !isShared && state != ""; _, isShared = indexes[state] {
+				state = findSave(state).Parent
+			}
+			var missed event
+			for _, save := range lineage[:indexes[state]] {
+				if save.Kind == kindSetSave && save.Error == "" && save.End < open.Start && !c.faults.mayBePending(save, open) {
+					missed = save
+				}
+			}
+			v.require(missed.Content == "" || slices.ContainsFunc(saves, func(own event) bool {
+				return own.Path == open.Path && isSameUser(own, open) && own.overlaps(open.Start-c.term, open.Start) && c.faults.mayHaveLostLease(own)
+			}), "a write-open of a file set missed an earlier save", open, missed)
+		}
 	}
 }
 

@@ -19,12 +19,15 @@ type auditLogLine struct {
 	Fence        uint64
 }
 
-// recordLeases records the leases on the documents and their directories from the audit logs of all hub nodes.
+// recordLeases records the leases on the documents, the parts and their directories from the audit logs of all hub nodes.
 // An office also gets leases that no client observes: for a directory, for a commit, and for an open that has timed out.
 func recordLeases(logPaths []string) error {
 	documentsByName, directoriesByID := map[string]string{}, map[string]string{}
 	for index := range documentCount {
 		documentsByName[path.Base(getDocumentPath(index))] = getDocumentPath(index)
+	}
+	for index := range partCount {
+		documentsByName[path.Base(getPartPath(index))] = getPartPath(index)
 	}
 	grantTimes, endTimes := map[auditLogLine]time.Duration{}, map[auditLogLine]time.Duration{}
 	for _, logPath := range logPaths {

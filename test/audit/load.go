@@ -30,14 +30,19 @@ type client struct {
 	largePercent      int
 	editing           [documentCount]sync.Mutex // Stands in for the share modes between the users of an office.
 	editingSets       [setCount]sync.Mutex
+	joinedModels      [modelCount]sync.Mutex
+	bursting          sync.Mutex
 }
 
 // createTree creates the directories and the first version of each document.
 func createTree(office string, mount mountShare, connectSMB connector) error {
 	defer syscall.Umask(syscall.Umask(0))
 	directories := []string{poolDirectory, claimDirectory, setDirectory, databaseDirectory, permissionDirectory}
-	for index := range setCount {
-		directories = append(directories, path.Dir(getSetStem(index)+getMemberSuffixes(getSetStem(index))[0]))
+	directories = append(directories, unflushedDirectory, assemblyDirectory, blockDirectory, revertDirectory)
+	for _, stem := range listSetStems() {
+		for _, suffix := range getMemberSuffixes(stem) {
+			directories = append(directories, path.Dir(stem+suffix))
+		}
 	}
 	for index := range projectCount {
 		directories = append(directories, path.Dir(getDocumentPath(index)))
@@ -53,8 +58,13 @@ func createTree(office string, mount mountShare, connectSMB connector) error {
 			return err
 		}
 	}
-	for index := range setCount {
-		s := session{share: mount, identity: event{Office: office, Transport: transportMount, Path: getSetStem(index)}}
+	for index := range modelCount {
+		if err := os.WriteFile(mount.resolvePath(getModelStem(index)+logSuffix), make([]byte, minimumSegmentSize), initialMode); err != nil {
+			return err
+		}
+	}
+	for _, stem := range listSetStems() {
+		s := session{share: mount, identity: event{Office: office, Transport: transportMount, Path: stem}}
 		if err := s.editFileSet(os.O_CREATE|os.O_EXCL, 1, 0); err != nil {
 			return err
 		}
@@ -64,7 +74,8 @@ func createTree(office string, mount mountShare, connectSMB connector) error {
 		return err
 	}
 	defer connected.release(nil)
-	return errors.Join(createPermissionFiles(transportMount, mount), createPermissionFiles(transportSMB, connected), createDatabases(office, mount))
+	return errors.Join(createPermissionFiles(transportMount, mount), createPermissionFiles(transportSMB, connected), createDatabases(office, mount),
+		createAssembly(office, mount))
 }
 
 // runLoad starts editRate edits and as many reads a second until ctx ends, and waits for them.
@@ -81,6 +92,21 @@ func (c *client) runLoad(ctx context.Context, editRate float64) {
 	generators.Go(func() {
 		generateArrivals(ctx, 1, func() { c.runSession(readerIndex, offlineMarker, (*session).lookUpMarker) })
 	})
+	generators.Go(func() { generateArrivals(ctx, 0.3, c.runParticipant) })
+	generators.Go(func() { generateArrivals(ctx, 0.05, c.runDocumentBurst) })
+	generators.Go(func() { generateArrivals(ctx, 0.01, c.runAssemblyBurst) })
+	generators.Go(func() {
+		generateArrivals(ctx, 0.2, func() {
+			c.runSession(blockedUserIndex, path.Join(blockDirectory, generateID()), (*session).writeAsBlockedUser)
+		})
+	})
+	if c.transport == transportSMB {
+		generators.Go(func() {
+			generateArrivals(ctx, 0.4, func() {
+				c.runSession(0, path.Join(unflushedDirectory, generateID()+".dat"), (*session).writeWithoutFlush)
+			})
+		})
+	}
 	generators.Wait()
 }
 
@@ -88,11 +114,16 @@ func (c *client) runLoad(ctx context.Context, editRate float64) {
 func generateArrivals(ctx context.Context, rate float64, operation func()) {
 	var group errgroup.Group
 	group.SetLimit(maximumConcurrency)
-	for next := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(next)) {
-		group.TryGo(func() error { operation(); return nil })
+	defer func() { _ = group.Wait() }()
+	for next := time.Now(); ; {
 		next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(next)):
+			group.TryGo(func() error { operation(); return nil })
+		}
 	}
-	_ = group.Wait()
 }
 
 func (c *client) runSession(userIndex int, name string, operation func(*session) error) {
@@ -129,7 +160,7 @@ func (c *client) runSetEditor() {
 	if rand.N(6) == 0 { // A session that outlasts a lease term.
 		saveCount, interval = 8, 3*time.Second
 	}
-	c.runSession(rand.N(len(userNames)), getSetStem(index), func(s *session) error { return s.editFileSet(0, saveCount, interval) })
+	c.runSession(rand.N(editorCount), getSetStem(index), func(s *session) error { return s.editFileSet(0, saveCount, interval) })
 }
 
 // runEditor edits a document that nobody in the office is editing.
@@ -140,7 +171,7 @@ func (c *client) runEditor() {
 		if !c.ownsName(name) || !c.editing[index].TryLock() {
 			continue
 		}
-		userIndex, saveCount, interval := rand.N(len(userNames)), rand.N(3), 200*time.Millisecond
+		userIndex, saveCount, interval := rand.N(editorCount), rand.N(3), 200*time.Millisecond
 		if path.Ext(name) == styleNoHandle {
 			userIndex = 0
 		}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -29,9 +30,9 @@ func runLocalAudit(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.runSteps("down"), cluster.controlStore("kill")) }()
-	if _, err := runProgram(o.binary, "dev", "up", "--detach", "--smb", "--directory", cluster.directory,
-		"--offices", strconv.Itoa(o.officeCount), "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
-		"--cache-size", "128MiB", "--collection-interval", "1m", "--object-store", storeURL); err != nil {
+	if _, err := runProgram(o.binary, "dev", "up", "--detach", "--smb", "--smb-users", strconv.Itoa(len(userNames)), "--directory", cluster.directory,
+		"--offices", strconv.Itoa(o.officeCount), "--shards", "4", "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
+		"--cache-size", "64MiB", "--collection-interval", "1m", "--object-store", storeURL); err != nil {
 		return err
 	}
 	status, err := cluster.getStatus()
@@ -42,16 +43,23 @@ func runLocalAudit(ctx context.Context, o *options) (err error) {
 	if err := createTree(office.Name, mountShare(office.Mount), newSMBConnector([]string{office.getSMBAddress()}, status.SMBPassword)); err != nil {
 		return err
 	}
-	if err := cluster.runSteps("wait-committed"); err != nil {
+	if err := cluster.runSteps("wait-committed --timeout 5m"); err != nil {
 		return err
 	}
-	if err := cluster.runClients(ctx, o, status); err != nil {
+	revertedDirectories, err := cluster.runClients(ctx, o, status)
+	if err != nil {
 		return err
 	}
 	// A failed filer's locks last for one term, and a replaced lease session for one more and the margin.
-	if err := cluster.runSteps(fmt.Sprintf("sleep %s; wait-committed --timeout 3m", 3*o.term)); err != nil {
-		recordEvent(event{Kind: kindProbe}, err)
+	// Its unflushed writes become a conflict copy 30 s after the failover.
+	recordEvent(event{Kind: kindProbe}, cluster.runSteps(fmt.Sprintf("sleep %s; wait-committed --timeout 3m", max(3*o.term, 35*time.Second))))
+	var group errgroup.Group
+	group.SetLimit(surveyConcurrency)
+	for _, directory := range revertedDirectories {
+		group.Go(func() error { return cluster.revertDirectory(kindLastRevert, office.Name, directory) })
 	}
+	_ = group.Wait() // The record has the errors.
+	recordEvent(event{Kind: kindProbe}, cluster.runSteps("wait-committed --timeout 3m"))
 	return cluster.surveyCluster(filepath.Join(directory, "export"))
 }
 
@@ -76,15 +84,15 @@ func (c *localCluster) createStore(minio, directory string) (string, error) {
 
 // runClients injects faults while a mount client, an SMB client and a SQLite client work in each office. Clients are separate processes,
 // because starting a command closes the child's copies of all descriptors, and each close acknowledges a save.
-func (c *localCluster) runClients(ctx context.Context, o *options, status clusterStatus) error {
+func (c *localCluster) runClients(ctx context.Context, o *options, status clusterStatus) (revertedDirectories []string, err error) {
 	executable, err := os.Executable()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, office := range status.Offices {
 		for _, endpoint := range [][2]string{{"load", "--mount=" + office.Mount}, {"load", "--smb=" + office.getSMBAddress()}, {"load-databases", "--mount=" + office.Mount}} {
-			command := exec.CommandContext(ctx, executable, endpoint[0], endpoint[1], "--office", office.Name, "--large-percent", strconv.Itoa(o.largePercent),
+			command := exec.CommandContext(ctx, executable, endpoint[0], endpoint[1], "--office", office.Name, "--first-uid", strconv.Itoa(o.firstUID), "--large-percent", strconv.Itoa(o.largePercent),
 				"--duration", o.duration.String(), "--rate", fmt.Sprint(o.rate/float64(2*len(status.Offices))),
 				"--connection-rate", fmt.Sprint(o.connectionRate/float64(len(status.Offices))))
 			command.Env = append(os.Environ(), passwordVariable+"="+status.SMBPassword)
@@ -92,12 +100,15 @@ func (c *localCluster) runClients(ctx context.Context, o *options, status cluste
 			group.Go(command.Run)
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, o.duration)
+	defer cancel()
+	group.Go(func() error { c.repeatBlocks(ctx, status.Offices, o.firstUID); return nil })
+	group.Go(func() error { revertedDirectories = c.repeatReverts(ctx, status); return nil })
 	if o.hasFaults {
-		ctx, cancel := context.WithTimeout(ctx, o.duration)
-		defer cancel()
 		group.Go(func() error { return c.injectFaults(ctx, o.term) })
 	}
-	return group.Wait()
+	err = group.Wait()
+	return revertedDirectories, err
 }
 
 func (c *localCluster) surveyCluster(exportDirectory string) error {
@@ -120,6 +131,6 @@ func (c *localCluster) surveyCluster(exportDirectory string) error {
 		_, err := runProgram(c.binary, append(arguments, "--config", status.Nodes[0].Config)...)
 		recordEvent(event{Kind: kindProbe, Target: arguments[0]}, err)
 	}
-	logPaths, err := filepath.Glob(filepath.Join(c.directory, "nodes/hub*/data/audit.jsonl"))
+	logPaths, err := filepath.Glob(filepath.Join(c.directory, "nodes/hub*/data/audit*.jsonl"))
 	return errors.Join(err, recordLeases(logPaths), surveyTree("export", mountShare(exportDirectory)), group.Wait(), surveyHub(c.binary, mountShare(status.Offices[0].Mount)))
 }

@@ -62,8 +62,8 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.largePercent, "large-percent", 2, "run, load: the percentage of saves that have 256 KiB to 16 MiB, with a mean of 4 MB")
 	flags.StringVar(&o.office, "office", "office0", "create, load, survey: the office of the mount or SMB share")
 	flags.StringVar(&o.mount, "mount", "", "create, load, survey: the mount point")
-	flags.IntVar(&o.firstUID, "first-uid", 2000, "load: the first of two user IDs on the mount")
-	flags.StringSliceVar(&o.smbAddresses, "smb", nil, "create, load, survey: HOST:PORT of the filers, with the password of alice and bob in "+passwordVariable)
+	flags.IntVar(&o.firstUID, "first-uid", 2000, "load: the first of four user IDs on the mount")
+	flags.StringSliceVar(&o.smbAddresses, "smb", nil, "create, load, survey: HOST:PORT of the filers, with the password of alice, bob, user2 and user3 in "+passwordVariable)
 	flags.BoolVar(&o.includesHub, "hub", false, "survey: also record histories and conflicts; pass it in one office")
 
 	addCommand := func(usage, summary string, needsShare bool, run func(ctx context.Context, arguments []string) error) {

@@ -50,7 +50,7 @@ func formatMode(mode fs.FileMode) string {
 }
 
 func (c *client) runPermissionUser() {
-	c.runSession(rand.N(len(userNames)), getPermissionPath(c.transport, rand.N(permissionFileCount)), func(s *session) error {
+	c.runSession(rand.N(editorCount), getPermissionPath(c.transport, rand.N(permissionFileCount)), func(s *session) error {
 		if c.transport == transportMount {
 			if err := unix.Setfsuid(0); err != nil {
 				return err

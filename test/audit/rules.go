@@ -23,6 +23,12 @@ var rules = map[string]func(*checker, *verdict){
 	"visibility":       (*checker).checkVisibility,
 	"failed-save":      (*checker).checkFailedSaves,
 	"file-set":         (*checker).checkFileSets,
+	"file-set-open":    (*checker).checkSetOpens,
+	"model-log":        (*checker).checkModelLogs,
+	"unflushed-write":  (*checker).checkUnflushedWrites,
+	"leases-ahead":     (*checker).checkLeasesAhead,
+	"user-block":       (*checker).checkBlocks,
+	"revert":           (*checker).checkReverts,
 	"final-call":       (*checker).checkFinalCalls,
 	"mode":             (*checker).checkModes,
 	"permissions":      (*checker).checkPermissions,
@@ -610,6 +616,8 @@ func (c *checker) mayHaveUnreachableHolder(open event) bool {
 		return c.faults.isUnreachable(e.Office, open) && (e.End >= lastGrant.Start || c.holdsLease(e.Office, open))
 	}) || slices.ContainsFunc(c.leases[path.Dir(open.Path)], func(lease event) bool {
 		return lease.overlaps(open.Start, open.End) && c.faults.isUnreachable(lease.Office, open)
+	}) || slices.ContainsFunc(c.leases[open.Path], func(lease event) bool {
+		return lease.overlaps(open.Start, open.End) && c.faults.isUnreachable(lease.Office, open) && c.mayHoldLeaseAhead(lease.Office, open.Path, open.Start)
 	})
 }
 

@@ -177,7 +177,8 @@ func findContinuousUse(connections map[string]event, e event) event {
 // checkCoverage requires that each kind of call has succeeded through each transport, and in each journal mode, that has tried it.
 func (c *checker) checkCoverage(v *verdict) {
 	attempts, hasSucceeded := map[string]event{}, map[string]bool{}
-	for _, e := range c.getEvents(kindSave, kindSetSave, kindRename, kindRemove, kindPermit, kindPermissions, kindTransaction) {
+	for _, e := range c.getEvents(kindSave, kindSetSave, kindRename, kindRemove, kindPermit, kindPermissions, kindTransaction,
+		kindUnflushed, kindLogWrite, kindBlock, kindBlockable, kindDamage) {
 		class := e.Kind + e.Transport
 		if e.Kind == kindTransaction {
 			class += strings.TrimRight(strings.TrimSuffix(e.Path, databaseExtension), "0123456789")

@@ -74,6 +74,27 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{Kind: kindQuery, Start: 26}, {Kind: kindTransaction, Start: 27, Content: "a"}, {Kind: kindTransaction, Start: 29, Content: "b", Parent: "a"},
 	}
 	database, shortDatabase := event{Kind: kindDatabase, Rows: "a b"}, event{Kind: kindDatabase, Rows: "a"}
+	unflushed := event{Kind: kindUnflushed, Start: 27, Content: "a"}
+	bothFilers := event{Kind: kindFault, Detail: faultFiler, Start: 28, End: 40, MayLoseMemory: true}
+	logWrite, logCopy := event{Kind: kindLogWrite, Start: 27, Content: "a"}, event{Kind: kindEntry, Path: testCopyName, Rows: "a"}
+	setSaves := slices.Concat(buildSet("sets/roads", "d", "b", "c"), []event{
+		{Kind: kindSetSave, Path: "sets/roads", Start: 1, Content: "a,b,c"}, {Kind: kindSetSave, Path: "sets/roads", Start: 27, Parent: "a,b,c", Content: "d,b,c"},
+	})
+	oldSet := event{Kind: kindSetOpen, Path: "sets/roads", Start: 45, Office: "york", Content: "a,b,c"}
+	burst := []event{{Kind: kindAssembly, Office: "york"}, {Kind: kindBurst, Path: assemblyDirectory, Start: 9, End: 10, Size: 4}}
+	buildPartLeases := func(count int, end time.Duration) (leases []event) {
+		for index := range count {
+			leases = append(leases, event{Kind: kindLease, Path: getPartPath(index), Start: 10, End: end})
+		}
+		return leases
+	}
+	block, blockedChange := event{Kind: kindBlock, Start: 12, Transport: transportMount}, event{Kind: kindBlockable, Start: 30, Transport: transportMount}
+	denial := event{Kind: kindBlockable, Start: 30, Transport: transportMount, Error: "EACCES"}
+	reverted := []event{
+		{Kind: kindOriginal, Start: 20, Path: "reverts/1/a", Content: "original"}, {Kind: kindDamage, Start: 21, Path: "reverts/1/a", Content: "damage"},
+		{Kind: kindLastRevert, Start: 90, Path: "reverts/1"},
+	}
+	restored := event{Kind: kindEntry, Path: "reverts/1/a", Content: "original"}
 	cases := []struct {
 		rule, name             string
 		common, invalid, valid []event
@@ -319,6 +340,23 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			nil, []event{buildFault(faultStore, 1, 9)}},
 		{"coverage", "only refusals", []event{{Kind: kindPermit, Transport: transportSMB, Error: "EPERM"}},
 			[]event{{Kind: kindPermit, Transport: transportMount}}, []event{{Kind: kindPermit, Transport: transportSMB}}},
+		{"unflushed-write", "loss in a failover", []event{unflushed, failover}, nil, []event{{Kind: kindConflict, Target: testCopyName, Rows: "b a"}}},
+		{"unflushed-write", "loss long before both filers fail", []event{bothFilers}, []event{{Kind: kindUnflushed, Start: 25, Content: "a"}}, []event{unflushed}},
+		{"unflushed-write", "repeated write", nil, []event{{Kind: kindEntry, Rows: "a b a"}}, []event{{Kind: kindEntry, Rows: "a b"}}},
+		{"model-log", "lost write", []event{logWrite, cut}, nil, []event{logCopy}},
+		{"model-log", "write under a valid lease in a copy", []event{logWrite, logCopy}, nil, []event{{Kind: kindEntry, Rows: "a"}}},
+		{"file-set-open", "outdated set", append(setSaves, oldSet), nil, []event{cut}},
+		{"leases-ahead", "lease that stays", burst, buildPartLeases(9, 20), buildPartLeases(9, 13)},
+		{"leases-ahead", "lease that outlasts an outage", append(burst, cut), buildPartLeases(9, 70), buildPartLeases(9, 52)},
+		{"leases-ahead", "too many leases", burst, buildPartLeases(517, 13), buildPartLeases(516, 13)},
+		{"refusal", "lease ahead", []event{refusal, cut, {Kind: kindLease, Start: 3, End: 51}},
+			[]event{{Kind: kindBurst, Path: "documents", Start: 3}}, []event{{Kind: kindBurst, Path: "documents", Start: 8}}},
+		{"user-block", "change of a blocked user", []event{block}, []event{blockedChange}, []event{denial}},
+		{"user-block", "block that an outage has ended", []event{block, blockedChange}, []event{buildFault(faultCut, 20, 50)}, []event{cut}},
+		{"user-block", "denial after the block", []event{block, denial}, []event{{Kind: kindUnblock, Start: 20, Transport: transportMount}}, nil},
+		{"revert", "missing original", reverted, nil, []event{restored}},
+		{"revert", "original in a copy", append(reverted, event{Kind: kindEntry, Path: "reverts/1/a (conflict, leeds)", Content: "original"}), nil, []event{cut}},
+		{"revert", "remaining file", append(reverted, restored), []event{{Kind: kindEntry, Path: "reverts/1/b", Content: "damage"}}, nil},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}
@@ -351,4 +389,14 @@ func TestIdentifyContentDetectsPartialWrites(t *testing.T) {
 		e.identifyContent(partial)
 		require.True(t, e.Torn)
 	}
+}
+
+func TestListSegmentsSkipsPartialWrites(t *testing.T) {
+	generateSegment := func(id string) []byte {
+		data, _ := generateContent(id, id, getSegmentSize(id))
+		return data
+	}
+	first, partial, last := "i000000000000016", "i00000000000002a", "i000000000000030"
+	data := slices.Concat(make([]byte, 512), generateSegment(first), generateSegment(partial)[:4096], generateSegment(last))
+	require.Equal(t, first+" "+last, listSegments(data))
 }

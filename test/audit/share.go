@@ -24,11 +24,21 @@ import (
 )
 
 // userNames are the SMB accounts of `leasefs dev up --smb`.
-var userNames = [...]string{"alice", "bob"}
+var userNames = [...]string{"alice", "bob", "user2", "user3", "user4"}
+
+// The first editorCount users edit. Each other user has one job.
+const editorCount = 2
+
+const (
+	burstUserIndex = editorCount + iota
+	blockedUserIndex
+	suspectUserIndex
+)
 
 type file interface {
 	io.ReadWriteCloser
 	io.WriterAt
+	io.Seeker
 	Sync() error
 	Truncate(size int64) error
 }

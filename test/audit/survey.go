@@ -68,6 +68,9 @@ func recordFile(e event, name string) {
 	if err == nil {
 		e.identifyContent(data)
 	}
+	if hasSegments(e.Path) {
+		e.Rows = listSegments(data)
+	}
 	if status, err := os.Stat(name); err == nil {
 		e.Mode = status.Mode().Perm()
 	}

@@ -1,6 +1,7 @@
 package leaseclient
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,10 +29,18 @@ func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 			"set transient": func(t *rapid.T) { table.SetTransient(drawRef(t, "a", "b").Key, rapid.Bool().Draw(t, "transient")) },
 			"grant directory": func(t *rapid.T) {
 				ref := drawRef(t, "")
-				table.AddDirectoryLease(&api.Grant{Key: ref.Key.Encode(), Fence: ref.Fence}, nil, 0)
-				for _, released := range table.ListReleased(ref.Key.DirectoryID) {
-					if table.IsHeld(ref) && released.Key.Name != "" && released.Fence >= ref.Fence {
-						require.True(t, table.IsExcluded(released.Key))
+				wasHeld, listedNames := table.IsHeld(ref), rapid.SliceOf(rapid.SampledFrom([]string{"a", "b"})).Draw(t, "exclusions")
+				expected := map[string]bool{}
+				for _, name := range []string{"a", "b"} {
+					key := namespace.Key{DirectoryID: ref.Key.DirectoryID, Name: name}
+					// The grant lists a name lease with a lower fence if the hub still has it.
+					isReleasedLater := slices.ContainsFunc(table.ListReleased(key.DirectoryID), func(r Ref) bool { return r.Key == key && r.Fence >= ref.Fence })
+					expected[name] = wasHeld && table.IsExcluded(key) || slices.Contains(listedNames, name) || isReleasedLater
+				}
+				table.AddDirectoryLease(&api.Grant{Key: ref.Key.Encode(), Fence: ref.Fence, Exclusions: listedNames}, nil, 0)
+				for name, isExcluded := range expected {
+					if table.IsHeld(ref) {
+						require.Equal(t, isExcluded, table.IsExcluded(namespace.Key{DirectoryID: ref.Key.DirectoryID, Name: name}), name)
 					}
 				}
 			},
