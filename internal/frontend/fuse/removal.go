@@ -83,7 +83,7 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 	}
 	isChecked := r.origin.isSamba && isSource
 	if isChecked && removed.Inode.GetKind() != api.Kind_KIND_SYMLINK { // Samba opens a symlink's target
-		if !r.smbd.HasOpened(r.origin.threadID, removed) {
+		if !r.smbd.HasOpened(r.origin.threadID, removed) && !r.finishesDeletion(removed) {
 			return r.errnos.convertError(r.origin, filesystem.ErrStale)
 		}
 		isChecked = r.smbd.HasChecked(r.origin.threadID, removed.Revision) // for a newer version the mount repeats the check
@@ -102,6 +102,12 @@ func (r *removal) checkName(parent filesystem.NodeID, name string, isSource bool
 		return gofuse.EACCES
 	}
 	return gofuse.OK
+}
+
+// finishesDeletion reports whether Samba has accepted the deletion of this very file. It carries that out at the last close,
+// also of a handle that may at most read the attributes, for which it has checked nothing.
+func (r *removal) finishesDeletion(file filesystem.Attributes) bool {
+	return !r.isRename && r.breaker.IsDeletionAccepted(filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation))
 }
 
 // authorizeSambaRetry precedes a request that Samba makes as root. Samba repeats in this way a deletion that the mode of parent
