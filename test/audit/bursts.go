@@ -88,34 +88,34 @@ func (c *client) runDocumentBurst() {
 }
 
 // mayHoldLeaseAhead reports whether office can still have had a lease on name at time, for one of its bursts.
-func (c *checker) mayHoldLeaseAhead(office, name string, time time.Duration) bool {
-	return slices.ContainsFunc(c.byKind[kindBurst], func(burst event) bool {
-		return burst.Office == office && burst.Path == path.Dir(name) && burst.Start <= time && time <= c.faults.getCommitDeadline(burst)
+func (h *history) mayHoldLeaseAhead(office, name string, time time.Duration) bool {
+	return slices.ContainsFunc(h.byKind[kindBurst], func(burst event) bool {
+		return burst.Office == office && burst.Path == path.Dir(name) && burst.Start <= time && time <= h.faults.getCommitDeadline(burst)
 	})
 }
 
 // checkLeasesAhead applies the bounds of docs/leases-ahead.md to the hub's log of the parts' leases. Their creator keeps its leases.
-func (c *checker) checkLeasesAhead(v *verdict) {
+func (h *history) checkLeasesAhead(v *verdict) {
 	var leases []event
-	for _, creation := range c.byKind[kindAssembly] {
-		leases = slices.DeleteFunc(c.getEvents(kindLease), func(e event) bool { return path.Dir(e.Path) != assemblyDirectory || e.Office == creation.Office })
+	for _, creation := range h.byKind[kindAssembly] {
+		leases = slices.DeleteFunc(h.getEvents(kindLease), func(e event) bool { return path.Dir(e.Path) != assemblyDirectory || e.Office == creation.Office })
 	}
 	lateLeases := map[string]event{} // One for each office and second, so that a burst has few findings.
 	for _, lease := range leases {
-		if v.caseCount++; !c.mayHoldLeaseAhead(lease.Office, lease.Path, lease.End) {
+		if v.caseCount++; !h.mayHoldLeaseAhead(lease.Office, lease.Path, lease.End) {
 			lateLeases[fmt.Sprint(lease.Office, lease.Start/time.Second)] = lease
 		}
 	}
 	for _, lease := range lateLeases {
 		v.require(false, "an office kept the lease of an unchanged file after its burst", lease)
 	}
-	for _, burst := range c.byKind[kindBurst] {
+	for _, burst := range h.byKind[kindBurst] {
 		if burst.Path != assemblyDirectory {
 			continue
 		}
 		nameCount, heldCount := 0, 0
-		for _, other := range c.byKind[kindBurst] {
-			if other.Office == burst.Office && other.Path == burst.Path && other.Start <= burst.End && burst.End <= c.faults.getCommitDeadline(other) {
+		for _, other := range h.byKind[kindBurst] {
+			if other.Office == burst.Office && other.Path == burst.Path && other.Start <= burst.End && burst.End <= h.faults.getCommitDeadline(other) {
 				nameCount += other.Size
 			}
 		}

@@ -22,20 +22,25 @@ const (
 	labelDelay           = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
 )
 
-// checker indexes a record for the rules.
-type checker struct {
+// history is a record by kind, with its faults.
+type history struct {
 	term, regrantWait time.Duration
 	byKind            map[string][]event // In order of Start.
-	writes            map[string]event   // By content: the save event, or the write event if the client was killed.
-	writesByPath      map[string][]event
-	opensByPath       map[string][]event
-	holds             map[string][]event // By path: write-opens, with the lifetime of the handle, and the kind of its last event in Detail.
-	versions          map[string][]event // By path, in order of version, with Content set.
-	leases            map[string][]event // By path.
-	vacates           map[string][]event // By session.
-	sessionStarts     map[string]time.Duration
 	faults            *timeline
-	isAborted         map[string]bool // By session: the close of a write handle has failed.
+}
+
+// checker adds the indexes that the rules on documents need.
+type checker struct {
+	history
+	writes        map[string]event // By content: the save event, or the write event if the client was killed.
+	writesByPath  map[string][]event
+	opensByPath   map[string][]event
+	holds         map[string][]event // By path: write-opens, with the lifetime of the handle, and the kind of its last event in Detail.
+	versions      map[string][]event // By path, in order of version, with Content set.
+	leases        map[string][]event // By path.
+	vacates       map[string][]event // By session.
+	sessionStarts map[string]time.Duration
+	isAborted     map[string]bool // By session: the close of a write handle has failed.
 }
 
 // verdict counts the cases to which a rule applied, and describes those that violate it.
@@ -56,7 +61,8 @@ func (v *verdict) require(condition bool, message string, evidence ...event) {
 
 func newChecker(events []event, term time.Duration) *checker {
 	c := &checker{
-		term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}, writes: map[string]event{}, isAborted: map[string]bool{},
+		history: history{term: term, regrantWait: term * 11 / 9, byKind: map[string][]event{}},
+		writes:  map[string]event{}, isAborted: map[string]bool{},
 		sessionStarts: map[string]time.Duration{}, leases: map[string][]event{}, vacates: map[string][]event{},
 		writesByPath: map[string][]event{}, opensByPath: map[string][]event{}, holds: map[string][]event{}, versions: map[string][]event{},
 	}
@@ -113,15 +119,15 @@ func (c *checker) identifyVersion(version event) string {
 	return latest.Content
 }
 
-func (c *checker) getEvents(kinds ...string) (events []event) {
+func (h *history) getEvents(kinds ...string) (events []event) {
 	for _, kind := range kinds {
-		events = append(events, c.byKind[kind]...)
+		events = append(events, h.byKind[kind]...)
 	}
 	return events
 }
 
-func (c *checker) getSuccesses(kinds ...string) []event {
-	return slices.DeleteFunc(c.getEvents(kinds...), func(e event) bool { return e.Error != "" })
+func (h *history) getSuccesses(kinds ...string) []event {
+	return slices.DeleteFunc(h.getEvents(kinds...), func(e event) bool { return e.Error != "" })
 }
 
 // getHead returns the last version of path that was committed before deadline.
