@@ -63,25 +63,28 @@ func (c *localCluster) repeatBlocks(ctx context.Context, offices []officeStatus,
 	}
 }
 
+// commandChecker has the rules on an administrator's commands.
+type commandChecker struct{ *history }
+
 // checkBlocks requires that a change fails while its user is blocked, and is not denied while the user is not.
 // A command is in force once its office can have heard of it, also after later faults.
-func (h *history) checkBlocks(v *verdict) {
-	commands := h.getEvents(kindBlock, kindUnblock)
-	for _, change := range h.byKind[kindBlockable] {
+func (c commandChecker) checkBlocks(v *verdict) {
+	commands := c.getEvents(kindBlock, kindUnblock)
+	for _, change := range c.byKind[kindBlockable] {
 		var last event
 		for _, command := range commands {
 			if command.Transport == change.Transport && command.Start < change.End && command.Start > last.Start {
 				last = command
 			}
 		}
-		if last.Error != "" || change.Start < h.faults.getCommitDeadline(event{Office: change.Office, Start: last.Start, End: last.End}) {
+		if last.Error != "" || change.Start < c.faults.getCommitDeadline(event{Office: change.Office, Start: last.Start, End: last.End}) {
 			continue
 		}
 		if last.Kind == kindBlock {
 			v.require(change.Error != "", "a blocked user changed a file", last, change)
 		} else if change.Target == "" {
 			isDenied := change.Error == "EPERM" || change.Error == "EACCES" && change.Transport == transportMount
-			v.require(!isDenied || h.faults.hasFault("", change.Start-h.regrantWait, change.End, disconnections...), "a user who is not blocked was denied", last, change)
+			v.require(!isDenied || c.faults.hasFault("", change.Start-c.regrantWait, change.End, disconnections...), "a user who is not blocked was denied", last, change)
 		}
 	}
 }
@@ -164,14 +167,14 @@ func (s *session) damageOriginals() (err error) {
 
 // checkReverts requires that the last revert of a directory leaves the author's last saves under their names, and nothing of the other user's.
 // If a lease can have expired, the author's save may be a conflict copy.
-func (h *history) checkReverts(v *verdict) {
+func (c commandChecker) checkReverts(v *verdict) {
 	isReverted, mayHaveConflict, originals, isDamage := map[string]bool{}, map[string]bool{}, map[string]event{}, map[string]bool{}
-	for _, revert := range h.byKind[kindLastRevert] {
+	for _, revert := range c.byKind[kindLastRevert] {
 		v.require(revert.Error == "", "a revert failed after all faults had ended", revert)
 		isReverted[revert.Path] = revert.Error == ""
 	}
-	for _, e := range h.getEvents(kindOriginal, kindDamage) {
-		mayHaveConflict[path.Dir(e.Path)] = mayHaveConflict[path.Dir(e.Path)] || h.faults.mayHaveLostLease(e)
+	for _, e := range c.getEvents(kindOriginal, kindDamage) {
+		mayHaveConflict[path.Dir(e.Path)] = mayHaveConflict[path.Dir(e.Path)] || c.faults.mayHaveLostLease(e)
 		if e.Kind == kindOriginal {
 			originals[e.Path] = e
 		} else if e.Content != "" {
@@ -179,7 +182,7 @@ func (h *history) checkReverts(v *verdict) {
 		}
 	}
 	paths, isSeen := map[string][]string{}, map[string]bool{}
-	for _, entry := range h.getSuccesses(kindEntry) {
+	for _, entry := range c.getSuccesses(kindEntry) {
 		if !isReverted[path.Dir(entry.Path)] || isSeen[entry.Path] {
 			continue
 		}

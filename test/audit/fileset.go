@@ -121,10 +121,13 @@ func (s *session) saveMembers(handles []file, state []string, changedIndexes []i
 	return err
 }
 
+// setChecker has the rules on file sets.
+type setChecker struct{ *history }
+
 // indexSetSaves returns a function that finds the save of a state, which may be a part of a save that has failed.
-func (h *history) indexSetSaves() func(state string) event {
+func (c setChecker) indexSetSaves() func(state string) event {
 	saves := map[string]event{}
-	for _, e := range h.getEvents(kindSetWrite, kindSetSave) {
+	for _, e := range c.getEvents(kindSetWrite, kindSetSave) {
 		saves[e.Content] = e
 	}
 	return func(state string) event {
@@ -142,10 +145,10 @@ func (h *history) indexSetSaves() func(state string) event {
 
 // checkFileSets requires that write-opens, the final members and the copies with one suffix show a state that a program
 // has saved, and that every acknowledged save is an ancestor of a final state.
-func (h *history) checkFileSets(v *verdict) {
-	findSave := h.indexSetSaves()
-	finalSets, kept := h.getFinalSets(), map[string]bool{}
-	for _, e := range slices.Concat(h.getSuccesses(kindSetOpen), finalSets) {
+func (c setChecker) checkFileSets(v *verdict) {
+	findSave := c.indexSetSaves()
+	finalSets, kept := c.getFinalSets(), map[string]bool{}
+	for _, e := range slices.Concat(c.getSuccesses(kindSetOpen), finalSets) {
 		v.require(findSave(e.Content).Content != "", "a file set has members that no program had together", e)
 	}
 	for _, e := range finalSets {
@@ -153,15 +156,15 @@ func (h *history) checkFileSets(v *verdict) {
 			kept[state] = true
 		}
 	}
-	for _, save := range h.getSuccesses(kindSetSave) {
+	for _, save := range c.getSuccesses(kindSetSave) {
 		v.require(kept[save.Content], "an acknowledged save of a file set is in no set and no copy of a set", save)
 	}
 }
 
 // checkSetOpens requires that a write-open sees each earlier save of the final set, unless it can continue its office's branch.
-func (h *history) checkSetOpens(v *verdict) {
-	findSave, opens, saves := h.indexSetSaves(), h.getSuccesses(kindSetOpen), h.getEvents(kindSetSave)
-	for _, final := range h.getFinalSets() {
+func (c setChecker) checkSetOpens(v *verdict) {
+	findSave, opens, saves := c.indexSetSaves(), c.getSuccesses(kindSetOpen), c.getEvents(kindSetSave)
+	for _, final := range c.getFinalSets() {
 		var lineage []event // From the last save to the first.
 		indexes := map[string]int{}
 		for state := final.Content; state != ""; state = findSave(state).Parent {
@@ -177,12 +180,12 @@ func (h *history) checkSetOpens(v *verdict) {
 			}
 			var missed event
 			for _, save := range lineage[:indexes[state]] {
-				if save.Kind == kindSetSave && save.Error == "" && save.End < open.Start && !h.faults.mayBePending(save, open) {
+				if save.Kind == kindSetSave && save.Error == "" && save.End < open.Start && !c.faults.mayBePending(save, open) {
 					missed = save
 				}
 			}
 			v.require(missed.Content == "" || slices.ContainsFunc(saves, func(own event) bool {
-				return own.Path == open.Path && isSameUser(own, open) && own.overlaps(open.Start-h.term, open.Start) && h.faults.mayHaveLostLease(own)
+				return own.Path == open.Path && isSameUser(own, open) && own.overlaps(open.Start-c.term, open.Start) && c.faults.mayHaveLostLease(own)
 			}), "a write-open of a file set missed an earlier save", open, missed)
 		}
 	}
@@ -201,12 +204,12 @@ func isPartOfSave(state string, save event) bool {
 
 // getFinalSets returns the state of each stem in the final tree. A recovery copy holds one member's failed save, and the copy of a
 // replaced head one member's version, so neither is a set.
-func (h *history) getFinalSets() (sets []event) {
+func (c setChecker) getFinalSets() (sets []event) {
 	states := map[string][]string{}
-	for _, entry := range h.getSuccesses(kindEntry) {
+	for _, entry := range c.getSuccesses(kindEntry) {
 		suffixes := getMemberSuffixes(entry.Path)
 		index := slices.IndexFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(entry.Path, suffix) })
-		if index < 0 || slices.ContainsFunc(h.byKind[kindConflict], func(e event) bool {
+		if index < 0 || slices.ContainsFunc(c.byKind[kindConflict], func(e event) bool {
 			return e.Target == entry.Path && (e.Detail == causeRecovery || e.Detail == causeUnseenHead) && !e.InSet
 		}) {
 			continue

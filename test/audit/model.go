@@ -48,10 +48,10 @@ func (s *session) workInModel() error {
 }
 
 // checkModelLogs requires each acknowledged write in its log, or in a copy if its lease can have expired.
-func (h *history) checkModelLogs(v *verdict) {
-	paths := h.indexSegments(&verdict{})
-	for _, write := range h.getSuccesses(kindLogWrite) {
-		mayBeCopied := h.faults.mayHaveExpired(write)
+func (c segmentChecker) checkModelLogs(v *verdict) {
+	paths := c.indexSegments(&verdict{})
+	for _, write := range c.getSuccesses(kindLogWrite) {
+		mayBeCopied := c.faults.mayHaveExpired(write)
 		v.require(slices.Contains(paths[write.Content], write.Path) || mayBeCopied && len(paths[write.Content]) > 0,
 			"an acknowledged write is missing from the log of a shared model", write)
 	}

@@ -86,10 +86,13 @@ func (s *session) writeWithoutFlush() error {
 	return cmp.Or(err, handle.Close())
 }
 
+// segmentChecker has the rules on single writes.
+type segmentChecker struct{ *history }
+
 // indexSegments returns the paths of the final files and conflict copies that have each segment. No file may have one twice.
-func (h *history) indexSegments(v *verdict) map[string][]string {
+func (c segmentChecker) indexSegments(v *verdict) map[string][]string {
 	paths, isIndexed := map[string][]string{}, map[string]bool{}
-	for _, e := range h.getSuccesses(kindEntry, kindConflict) {
+	for _, e := range c.getSuccesses(kindEntry, kindConflict) {
 		name, ids := cmp.Or(e.Target, e.Path), strings.Fields(e.Rows)
 		if len(ids) == 0 || isIndexed[name] {
 			continue
@@ -105,10 +108,10 @@ func (h *history) indexSegments(v *verdict) map[string][]string {
 }
 
 // checkUnflushedWrites requires each answered SMB write in its file or in a conflict copy, unless no filer that had it kept running.
-func (h *history) checkUnflushedWrites(v *verdict) {
-	paths := h.indexSegments(v)
-	for _, write := range h.getSuccesses(kindUnflushed) {
-		mayBeLost := slices.ContainsFunc(h.byKind[kindFault], func(fault event) bool {
+func (c segmentChecker) checkUnflushedWrites(v *verdict) {
+	paths := c.indexSegments(v)
+	for _, write := range c.getSuccesses(kindUnflushed) {
+		mayBeLost := slices.ContainsFunc(c.byKind[kindFault], func(fault event) bool {
 			return fault.Office == write.Office && fault.MayLoseMemory && fault.overlaps(write.Start, write.End+unflushedWindow)
 		})
 		v.require(len(paths[write.Content]) > 0 || mayBeLost, "an answered SMB write is in no file and no conflict copy", write)
