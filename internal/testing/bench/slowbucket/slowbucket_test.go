@@ -23,7 +23,7 @@ func TestSlowBucketThrottlesBeyondItsLimit(t *testing.T) {
 		_, _ = io.WriteString(writer, "data")
 	}))
 	defer service.Close()
-	handler, err := Proxy{TargetURLs: []string{service.URL}, MaxRequestCount: 1}.NewHandler()
+	handler, err := (&Proxy{TargetURLs: []string{service.URL}, MaxRequestCount: 1}).NewHandler()
 	require.NoError(t, err)
 	proxy := httptest.NewServer(handler)
 	defer proxy.Close()
@@ -53,7 +53,7 @@ func TestSlowBucketSpreadsOnlyPacksOverItsTargets(t *testing.T) {
 		defer service.Close()
 		targetURLs = append(targetURLs, service.URL)
 	}
-	handler, err := Proxy{TargetURLs: targetURLs}.NewHandler()
+	handler, err := (&Proxy{TargetURLs: targetURLs}).NewHandler()
 	require.NoError(t, err)
 	getTarget := func(method, path string) string {
 		recorder := httptest.NewRecorder()
