@@ -191,6 +191,7 @@ type ReadChunksRequest struct {
 	Chunks        []*ChunkRequest        `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`                                     // first request only
 	GrantedBytes  uint32                 `protobuf:"varint,3,opt,name=granted_bytes,json=grantedBytes,proto3" json:"granted_bytes,omitempty"`    // cumulative
 	IsBackground  bool                   `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`    // no user waits for the chunks; the latest request decides
+	ContinuesPack bool                   `protobuf:"varint,5,opt,name=continues_pack,json=continuesPack,proto3" json:"continues_pack,omitempty"` // first request only; the filer has just read from the first chunk's pack, so these chunks are probably not at its start
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *ReadChunksRequest) GetGrantedBytes() uint32 {
 func (x *ReadChunksRequest) GetIsBackground() bool {
 	if x != nil {
 		return x.IsBackground
+	}
+	return false
+}
+
+func (x *ReadChunksRequest) GetContinuesPack() bool {
+	if x != nil {
+		return x.ContinuesPack
 	}
 	return false
 }
@@ -496,12 +504,13 @@ const file_blob_proto_rawDesc = "" +
 	"\n" +
 	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"8\n" +
 	"\x0fPutPackResponse\x12%\n" +
-	"\x0ereceived_bytes\x18\x01 \x01(\rR\rreceivedBytes\"\xb3\x01\n" +
+	"\x0ereceived_bytes\x18\x01 \x01(\rR\rreceivedBytes\"\xda\x01\n" +
 	"\x11ReadChunksRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x15.leasefs.ChunkRequestR\x06chunks\x12#\n" +
 	"\rgranted_bytes\x18\x03 \x01(\rR\fgrantedBytes\x12#\n" +
-	"\ris_background\x18\x04 \x01(\bR\fisBackground\"n\n" +
+	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12%\n" +
+	"\x0econtinues_pack\x18\x05 \x01(\bR\rcontinuesPack\"n\n" +
 	"\x12ReadChunksResponse\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\rR\n" +
 	"totalBytes\x12\x14\n" +

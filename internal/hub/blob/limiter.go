@@ -18,6 +18,8 @@ const (
 	// While both classes wait, background requests start one of every backgroundShareDivisor requests.
 	backgroundShareDivisor = 8
 	throttleDelay          = 100 * time.Millisecond
+	// The background windows apply for windowTerm after an awaited request. Otherwise a queue delays no user.
+	windowTerm = 10 * time.Second
 )
 
 // caller describes the stream for which the store is called.
@@ -25,6 +27,8 @@ type caller struct {
 	office       string
 	startTime    time.Time
 	isBackground atomic.Bool // no user waits for the stream
+	isUpload     bool
+	skipsPrefix  bool // see ReadChunksRequest.continues_pack
 }
 
 type callerKey struct{}
@@ -32,46 +36,52 @@ type callerKey struct{}
 // storeRequest is a request that waits for its start.
 type storeRequest struct {
 	*caller
+	window                *backgroundWindow
 	isStartedInBackground bool
 	started               chan struct{}
 }
 
 // limitedStore bounds the concurrent reads and writes of one hub node. The context of each has a *caller.
 //
-// Awaited requests start first, and background requests occupy at most half of the limit. Within a class, the
-// office with the fewest requests in progress goes first, and then the oldest stream. A request that the store
-// throttles halves the limit and is repeated. The streams' memory budget bounds the queue.
+// Awaited requests start first, and background requests occupy at most half of the limit, and at most their window.
+// Uploads precede prefetch. Then the office with the fewest requests in progress goes first, and then the oldest
+// stream. A request that the store throttles halves the limit and is repeated. The streams' memory budget bounds the queue.
 type limitedStore struct {
 	objectstore.Store
 
-	mutex           sync.Mutex // guards the fields below
-	queue           []*storeRequest
-	limit           float64
-	activeCount     int
-	backgroundCount int
-	officeCounts    map[string]int
-	startCount      int
-	decreaseTime    time.Time // of limit
-	progressTime    time.Time // of the last answer, or of the first request after it
-	isAnswered      bool      // no request has started since the last answer
+	mutex                   sync.Mutex // guards the fields below
+	queue                   []*storeRequest
+	limit                   float64
+	activeCount             int
+	backgroundCount         int
+	readWindow, writeWindow backgroundWindow
+	awaitedTime             time.Time // when the last awaited request started
+	officeCounts            map[string]int
+	startCount              int
+	decreaseTime            time.Time // of limit
+	progressTime            time.Time // of the last answer, or of the first request after it
+	isAnswered              bool      // no request has started since the last answer
 }
 
 func newLimitedStore(store objectstore.Store) *limitedStore {
-	return &limitedStore{Store: store, limit: maxStoreRequests, officeCounts: map[string]int{}, isAnswered: true}
+	return &limitedStore{
+		Store: store, limit: maxStoreRequests, officeCounts: map[string]int{}, isAnswered: true,
+		readWindow: backgroundWindow{size: initialWindow}, writeWindow: backgroundWindow{size: initialWindow},
+	}
 }
 
 func (s *limitedStore) Put(ctx context.Context, key string, data []byte) error {
-	return s.runRequest(ctx, func() error { return s.Store.Put(ctx, key, data) })
+	return s.runRequest(ctx, &s.writeWindow, func() (int, error) { return len(data), s.Store.Put(ctx, key, data) })
 }
 
 func (s *limitedStore) Create(ctx context.Context, key string, data []byte) error {
-	return s.runRequest(ctx, func() error { return s.Store.Create(ctx, key, data) })
+	return s.runRequest(ctx, &s.writeWindow, func() (int, error) { return len(data), s.Store.Create(ctx, key, data) })
 }
 
 func (s *limitedStore) Get(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
-	err = s.runRequest(ctx, func() error {
+	err = s.runRequest(ctx, &s.readWindow, func() (int, error) {
 		data, err = s.Store.Get(ctx, key, offset, length)
-		return err
+		return len(data), err
 	})
 	return data, err
 }
@@ -86,15 +96,15 @@ func (s *limitedStore) measureStall() time.Duration {
 	return time.Since(s.progressTime)
 }
 
-func (s *limitedStore) runRequest(ctx context.Context, call func() error) error {
+func (s *limitedStore) runRequest(ctx context.Context, window *backgroundWindow, call func() (byteCount int, err error)) error {
 	for {
-		request := &storeRequest{caller: ctx.Value(callerKey{}).(*caller), started: make(chan struct{})}
+		request := &storeRequest{caller: ctx.Value(callerKey{}).(*caller), window: window, started: make(chan struct{})}
 		if err := s.waitForStart(ctx, request); err != nil {
 			return err
 		}
 		startTime := time.Now()
-		err := call()
-		s.update(func() { s.finishLocked(request, startTime, err) })
+		byteCount, err := call()
+		s.update(func() { s.finishLocked(request, startTime, byteCount, err) })
 		if !errors.Is(err, objectstore.ErrThrottled) {
 			return err
 		}
@@ -120,7 +130,10 @@ func (s *limitedStore) waitForStart(ctx context.Context, request *storeRequest) 
 	return err
 }
 
-func (s *limitedStore) finishLocked(request *storeRequest, startTime time.Time, err error) {
+func (s *limitedStore) finishLocked(request *storeRequest, startTime time.Time, byteCount int, err error) {
+	if now := time.Now(); err == nil {
+		request.window.recordLatency(byteCount, now.Sub(startTime), now)
+	}
 	s.countLocked(request, -1)
 	switch {
 	case err == nil || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrExists):
@@ -133,6 +146,7 @@ func (s *limitedStore) finishLocked(request *storeRequest, startTime time.Time, 
 func (s *limitedStore) countLocked(request *storeRequest, increment int) {
 	if s.activeCount += increment; request.isStartedInBackground {
 		s.backgroundCount += increment
+		request.window.activeCount += increment
 	}
 	if s.officeCounts[request.office] += increment; s.officeCounts[request.office] == 0 {
 		delete(s.officeCounts, request.office)
@@ -158,7 +172,9 @@ func (s *limitedStore) update(change func()) {
 		}
 		request := s.queue[index]
 		s.queue, s.startCount, s.isAnswered = slices.Delete(s.queue, index, index+1), s.startCount+1, false
-		request.isStartedInBackground = request.isBackground.Load()
+		if request.isStartedInBackground = request.isBackground.Load(); !request.isStartedInBackground {
+			s.awaitedTime = time.Now()
+		}
 		s.countLocked(request, 1)
 		close(request.started)
 	}
@@ -170,11 +186,18 @@ func (s *limitedStore) selectRequestLocked(isBackground bool) int {
 	if isBackground && s.backgroundCount >= int(s.limit)/2 {
 		return bestIndex
 	}
+	hasWindow := isBackground && time.Since(s.awaitedTime) < windowTerm
+	// Uploads keep their share even if awaited requests alone overload the store, because saves must commit.
+	hasUploadShare := s.backgroundCount < s.activeCount/backgroundShareDivisor
 	for index, request := range s.queue {
-		if request.isBackground.Load() != isBackground {
+		isWindowFull := hasWindow && request.window.activeCount >= int(request.window.size)
+		if request.isBackground.Load() != isBackground || isWindowFull && (!request.isUpload || !hasUploadShare) {
 			continue
 		}
 		count := s.officeCounts[request.office]
+		if isBackground && !request.isUpload {
+			count += maxStoreRequests
+		}
 		if bestIndex < 0 || count < bestCount || count == bestCount && request.startTime.Before(s.queue[bestIndex].startTime) {
 			bestIndex, bestCount = index, count
 		}

@@ -21,9 +21,9 @@ const requestTime = time.Second
 func runSlowRequest(ctx context.Context, s *limitedStore, office string, isBackground bool) error {
 	origin := &caller{office: office, startTime: time.Now()}
 	origin.isBackground.Store(isBackground)
-	return s.runRequest(context.WithValue(ctx, callerKey{}, origin), func() error {
+	return s.runRequest(context.WithValue(ctx, callerKey{}, origin), &s.readWindow, func() (int, error) {
 		time.Sleep(requestTime)
-		return nil
+		return 0, nil
 	})
 }
 
@@ -80,16 +80,16 @@ func TestThrottledStoreKeepsItsThroughput(t *testing.T) {
 		var load errgroup.Group
 		for range requestCount {
 			load.Go(func() error {
-				return s.runRequest(context.WithValue(t.Context(), callerKey{}, &caller{}), func() error {
+				return s.runRequest(context.WithValue(t.Context(), callerKey{}, &caller{}), &s.readWindow, func() (int, error) {
 					select {
 					case slots <- struct{}{}:
 						time.Sleep(requestTime)
 						<-slots
-						return nil
+						return 0, nil
 					default:
 						refusalCount.Add(1)
 						time.Sleep(requestTime / 10)
-						return objectstore.ErrThrottled
+						return 0, objectstore.ErrThrottled
 					}
 				})
 			})

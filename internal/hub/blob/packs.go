@@ -369,7 +369,7 @@ func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixByt
 		return index, nil, nil
 	}
 	// Most batches of a long file start inside a pack, so the prefix nearly doubles the bytes read from the store.
-	if origin, isStream := ctx.Value(callerKey{}).(*caller); isStream && origin.isBackground.Load() {
+	if origin, isStream := ctx.Value(callerKey{}).(*caller); isStream && (origin.skipsPrefix || origin.isBackground.Load()) {
 		prefixBytes = 0
 	}
 	prefix, err = r.store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize+prefixBytes))

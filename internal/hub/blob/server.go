@@ -118,6 +118,7 @@ func (s *Server) putPack(stream api.Blob_PutPackServer) error {
 			return err
 		}
 	}
+	origin.isUpload = true
 	origin.isBackground.Store(!request.IsAwaited)
 	return s.runWithHeartbeat(stream.Context(), origin, memory, acknowledge, func(ctx context.Context) error {
 		defer bufferpool.Put(message)
@@ -139,7 +140,7 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	requests := newReceiver(stream, func(unread, next *api.ReadChunksRequest) {
 		origin.isBackground.Store(next.IsBackground)
 		if unread != nil {
-			next.FormatVersion, next.Chunks = unread.FormatVersion, unread.Chunks
+			next.FormatVersion, next.Chunks, next.ContinuesPack = unread.FormatVersion, unread.Chunks, unread.ContinuesPack
 		}
 	})
 	request, err := requests.receive()
@@ -151,6 +152,7 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	}
 	memory := s.budget.newReservation(origin.office)
 	defer memory.release()
+	origin.skipsPrefix = request.ContinuesPack
 	var message []byte
 	sendHeartbeat := func() error { return stream.Send(&api.ReadChunksResponse{}) }
 	err = s.runWithHeartbeat(stream.Context(), origin, memory, sendHeartbeat, func(ctx context.Context) (err error) {

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -36,8 +37,9 @@ const (
 	stallTimeout       = 4 * time.Second
 	stallCheckInterval = 250 * time.Millisecond
 	// openTimeout bounds the wait for a connection that is reconnecting, before another is tried.
-	openTimeout = 500 * time.Millisecond
-	retryDelay  = 50 * time.Millisecond
+	openTimeout     = 500 * time.Millisecond
+	retryDelay      = 50 * time.Millisecond
+	recentPackCount = 64
 )
 
 var (
@@ -77,7 +79,8 @@ type Client struct {
 	lifetime           context.Context
 	endLifetime        context.CancelFunc
 	connections        []*connection
-	selectionMutex     sync.Mutex // lets each choice of a connection see the previous one
+	recentPacks        *lru.Cache[string, struct{}] // the IDs of the last downloads
+	selectionMutex     sync.Mutex                   // lets each choice of a connection see the previous one
 }
 
 var _ packstore.Client = (*Client)(nil)
@@ -87,6 +90,7 @@ func NewClient(options Options) *Client {
 	c := &Client{logger: options.Logger, measureOutage: options.MeasureOutage, startTime: time.Now(), startSignal: make(chan struct{}, 1), warmUpSignal: make(chan struct{})}
 	c.uploads, c.downloads = newScheduler(c.startTime), newScheduler(c.startTime)
 	c.downloads.isDownlink = true
+	c.recentPacks, _ = lru.New[string, struct{}](recentPackCount) // fails only for a size below one
 	if c.logger == nil {
 		c.logger = slog.Default()
 	}
@@ -119,6 +123,8 @@ func (c *Client) EstimateLink() packstore.LinkEstimate {
 type transfer interface {
 	// getSize returns the size, or the estimated size, of the next attempt.
 	getSize() int
+	// getPackID returns the pack with which the next attempt starts.
+	getPackID() string
 	// runAttempt returns when the transfer is complete or has failed. It is called with the first grant.
 	runAttempt(attempt *attempt) error
 }
@@ -213,7 +219,7 @@ func (c *Client) runAttempt(ctx context.Context, f *flow, t transfer) error {
 	if err != nil {
 		return err
 	}
-	chosen := c.selectConnection(f)
+	chosen := c.selectConnection(f, t.getPackID())
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = t.runAttempt(&attempt{ctx: attemptCtx, cancel: cancel, client: c, connection: chosen, flow: f, grantedBytes: grantedBytes})

@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -74,6 +76,7 @@ func (f *flow) updateWindow(chosen *connection) {
 
 // connectionLoad is what the other flows have on a connection.
 type connectionLoad struct {
+	flowCount int
 	// inFlightBytes may be lost, which blocks the connection. They are 0 for a flow whose first grant comes later.
 	inFlightBytes int
 	// ungrantedBytes are those of flows that the flow does not preempt.
@@ -94,6 +97,7 @@ func (f *flow) measureLoads(connectionCount int) (loads []connectionLoad, isLate
 			continue
 		}
 		load := &loads[other.connection.index]
+		load.flowCount++
 		if other.needsGrant() && !f.priority.IsBefore(other.priority) {
 			load.ungrantedBytes += other.totalBytes - other.grantedBytes
 		}
@@ -116,9 +120,17 @@ func (s *scheduler) addReverseLoads(loads []connectionLoad) {
 	}
 }
 
+// rankNode is rendezvous hashing. All offices prefer the same node for a pack, so its index and chunks are
+// read from the object store once, or not at all after its upload, and the nodes' caches hold different packs.
+func rankNode(node, packID string) int64 {
+	hash := sha256.Sum256([]byte(node + "/" + packID))
+	return int64(binary.LittleEndian.Uint64(hash[:]))
+}
+
 // selectConnection assigns f the connection that delays it least. In order of importance, that connection has no
-// recent failure, needs the fewest round trips of slow start, has the least load, and has been unused the longest.
-func (c *Client) selectConnection(f *flow) *connection {
+// recent failure, needs the fewest round trips of slow start, has the least load, leads to the hub node that ranks
+// first for packID, and has been unused the longest.
+func (c *Client) selectConnection(f *flow, packID string) *connection {
 	c.selectionMutex.Lock()
 	defer c.selectionMutex.Unlock()
 	loads, isLatencyCritical := f.measureLoads(len(c.connections))
@@ -140,7 +152,10 @@ func (c *Client) selectConnection(f *flow) *connection {
 		} else if windowBytes := f.scheduler.estimateSlowStartWindow(candidate, usage); windowBytes > 0 && isLatencyCritical {
 			roundTripCount = bits.Len(uint(f.totalBytes / windowBytes))
 		}
-		costs := []int64{failureTime, int64(roundTripCount), int64(loads[index].inFlightBytes), int64(loads[index].ungrantedBytes), candidate.assignmentTime.Load()}
+		costs := []int64{
+			failureTime, int64(roundTripCount), int64(loads[index].inFlightBytes), int64(loads[index].ungrantedBytes), int64(loads[index].flowCount),
+			rankNode(usage.Node, packID), candidate.assignmentTime.Load(),
+		}
 		if best == nil || slices.Compare(costs, bestCosts) < 0 {
 			best, bestCosts = candidate, costs
 		}

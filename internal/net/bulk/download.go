@@ -80,8 +80,11 @@ func (d *download) getSize() int {
 	return size
 }
 
+func (d *download) getPackID() string { return d.requests[d.nextIndex].GetChunk().GetPackId() }
+
 func (d *download) runAttempt(a *attempt) error {
 	request := &api.ReadChunksRequest{FormatVersion: api.FormatVersion, Chunks: d.requests[d.nextIndex:]}
+	request.ContinuesPack, _ = a.client.recentPacks.ContainsOrAdd(d.getPackID(), struct{}{})
 	buffer := bufferpool.Get(chunk.MaxSize + 2*frameBytes) // holds an incomplete chunk and the next frame
 	defer bufferpool.Put(buffer)
 	undecoded := buffer[:0]

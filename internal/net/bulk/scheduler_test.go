@@ -144,7 +144,7 @@ func TestOnlyShortAwaitedTransfersAvoidSlowStart(t *testing.T) {
 			f.restart(test.size)
 			_, err := f.takeGrant(t.Context())
 			require.NoError(t, err)
-			require.Same(t, c.connections[test.expectedIndex], c.selectConnection(f))
+			require.Same(t, c.connections[test.expectedIndex], c.selectConnection(f, ""))
 		})
 	}
 }
@@ -203,7 +203,7 @@ func TestTransferAvoidsAConnectionThatTheOtherDirectionUses(t *testing.T) {
 			}
 			reverse.restart(warmBytes)
 			reverse.assignConnection(c.connections[0])
-			require.Same(t, c.connections[1], c.selectConnection(f))
+			require.Same(t, c.connections[1], c.selectConnection(f, ""))
 		})
 	}
 }

@@ -39,6 +39,8 @@ type upload struct {
 
 func (u *upload) getSize() int { return u.size }
 
+func (u *upload) getPackID() string { return u.packID }
+
 func (u *upload) runAttempt(a *attempt) error {
 	message, err := wire.MarshalChunks(u.chunks) // only while the pack is being sent
 	if err != nil {

@@ -133,6 +133,7 @@ func (c *Conn) isHealthy() bool {
 
 // Usage describes a TCP connection.
 type Usage struct {
+	Node                     string // at the other end
 	SentBytes, ReceivedBytes uint64
 	MinRoundTrip             time.Duration // as TCP sees it, so only as far as a proxy
 	WindowBytes              uint32        // the congestion window for sending, or 0 if it is unknown
@@ -144,6 +145,7 @@ func (c *Conn) GetUsage() (usage Usage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.active != nil {
+		usage.Node = c.active.peer.Node
 		usage.SentBytes, usage.ReceivedBytes = c.active.mirrored.getOffsets()
 		info := readTCPInfo(c.active.tcpConn)
 		usage.MinRoundTrip, usage.WindowBytes = time.Duration(info.Min_rtt)*time.Microsecond, getWindowBytes(info)
