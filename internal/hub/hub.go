@@ -61,6 +61,7 @@ type Config struct {
 	ReportPeerLoss func(node string)                 // see multiraft.Config
 	HasPack        func(packID string) (bool, error) // blocks; required if a filer names packs that are in flight
 	ReadChunks     ChunkReader                       // lets the grant of a shared set carry its small members
+	DeferFeed      func()                            // blocks while more urgent work waits for a processor
 	UsageInterval  time.Duration                     // between a machine's reports of the contents that it uses
 }
 
@@ -100,7 +101,7 @@ func NewNode(config Config) (*Node, error) {
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup, ListPeers: func() []string { return n.host.ListLivePeers() },
 	})
 	n.registry = registry.NewServer(n.tasks)
-	n.relay = relay.New(n.tasks, n.router, config.ShardCount)
+	n.relay = relay.New(n.tasks, n.router, config.ShardCount, config.DeferFeed)
 	n.renewals = &renewalBatcher{scheduler: n.tasks, router: n.router, shardCount: config.ShardCount}
 	n.createArchivers()
 	var machines []multiraft.StateMachine

@@ -13,6 +13,7 @@ import (
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/enroll"
 	"leasefs/internal/admin/report"
+	"leasefs/internal/core/cpugate"
 	"leasefs/internal/core/lease"
 	"leasefs/internal/hub"
 	"leasefs/internal/hub/blob"
@@ -59,6 +60,8 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	peers.update(list)
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
 	server.SetRegion(hubConfig.Region)
+	server.DeferHandshakes()
+	feedGate := cpugate.New(1)
 	blobServer := blob.NewServer(blob.Options{
 		GetWindowBytes: transport.GetWindowBytes,
 		Store:          objects,
@@ -85,6 +88,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Logger:        p.logger,
 
 		ReportPeerLoss: server.ReportLostNode,
+		DeferFeed:      func() { _ = feedGate.Wait(p.ctx) }, // fails only during a shutdown
 		ReadChunks:     blobServer.LoadChunks,
 	})
 	if err != nil {

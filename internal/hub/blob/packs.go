@@ -14,6 +14,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
+	"leasefs/internal/core/cpugate"
 	"leasefs/internal/net/wire"
 	"leasefs/internal/storage/objectstore"
 )
@@ -81,18 +82,31 @@ type packIndex map[chunk.Hash]chunk.PackEntry
 // packRepository reads and writes chunks in the object store. Cached chunks are verified and durable.
 // A cached index may be stale, because another node can rewrite a pack. The cache shares no buffer with a request.
 type packRepository struct {
-	store   objectstore.Store
-	chunks  *cache[chunkKey, *api.EncodedChunk]
-	indexes *cache[string, packIndex]
+	store                       objectstore.Store
+	chunks                      *cache[chunkKey, *api.EncodedChunk]
+	indexes                     *cache[string, packIndex]
+	awaitedGate, backgroundGate *cpugate.Gate
 }
 
 func newPackRepository(store objectstore.Store) *packRepository {
 	return &packRepository{
-		store: store,
+		store: store, awaitedGate: cpugate.New(1), backgroundGate: cpugate.New(backgroundShareDivisor),
 		chunks: newCache[chunkKey](chunkCacheBytes, func(encoded *api.EncodedChunk) int { return cap(encoded.Data) },
 			func(encoded *api.EncodedChunk) { bufferpool.Put(encoded.Data) }),
 		indexes: newCache[string](indexCacheBytes, func(index packIndex) int { return len(index) * indexEntryBytes }, func(packIndex) {}),
 	}
+}
+
+// deferChunk precedes the work on one chunk. On a saturated node, requests for leases then go first.
+func (r *packRepository) deferChunk(ctx context.Context) error {
+	origin, isStream := ctx.Value(callerKey{}).(*caller)
+	switch {
+	case !isStream:
+		return nil
+	case origin.isBackground.Load():
+		return r.backgroundGate.Wait(ctx)
+	}
+	return r.awaitedGate.Wait(ctx)
 }
 
 // put verifies chunks, replaces its deltas with whole chunks, and stores the pack.
@@ -247,7 +261,12 @@ func (r *packRepository) runWithBases(ctx context.Context, count int, getBases f
 		if arena.Release(); err != nil && !errors.Is(err, errMissingChunk) {
 			return err
 		}
-		return runParallel(ctx, groupCount, func(ctx context.Context, offset int) error { return work(ctx, start+offset) })
+		return runParallel(ctx, groupCount, func(ctx context.Context, offset int) error {
+			if err := r.deferChunk(ctx); err != nil {
+				return err
+			}
+			return work(ctx, start+offset)
+		})
 	})
 }
 

@@ -29,7 +29,7 @@ func BenchmarkFanOut(b *testing.B) {
 	const officeCount, shardCount, entriesPerShard = 400, 16, 8
 	scheduler, err := sched.NewSystem()
 	require.NoError(b, err)
-	r, cursors := New(scheduler, nil, shardCount), make([]uint64, shardCount)
+	r, cursors := New(scheduler, nil, shardCount, nil), make([]uint64, shardCount)
 	var requesters []*api.Requester
 	for index := range officeCount {
 		requesters = append(requesters, &api.Requester{Office: fmt.Sprint("office", index), Epoch: 1})

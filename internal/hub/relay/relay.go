@@ -40,8 +40,9 @@ type Router interface {
 
 // Relay is safe for concurrent use.
 type Relay struct {
-	scheduler sched.Scheduler
-	router    Router
+	scheduler     sched.Scheduler
+	router        Router
+	deferResponse func()
 
 	mutex    sync.Mutex // guards the fields below and the feeds
 	isClosed bool
@@ -75,9 +76,10 @@ type stream struct {
 	pollEnded        sched.Cond
 }
 
-// New returns a Relay that starts to follow a shard when an office first asks for it.
-func New(scheduler sched.Scheduler, router Router, shardCount uint32) *Relay {
-	r := &Relay{scheduler: scheduler, router: router, streams: map[string][]*stream{}}
+// New returns a Relay that starts to follow a shard when an office first asks for it. deferResponse may be nil, and blocks
+// while the node has more urgent work. The changes of that time join the response, so an overloaded node sends fewer.
+func New(scheduler sched.Scheduler, router Router, shardCount uint32, deferResponse func()) *Relay {
+	r := &Relay{scheduler: scheduler, router: router, deferResponse: deferResponse, streams: map[string][]*stream{}}
 	r.advanced = scheduler.NewCond(&r.mutex)
 	for shard := range shardCount {
 		r.feeds = append(r.feeds, &feed{shard: shard, followerTable: followerTable{
@@ -125,6 +127,9 @@ func (r *Relay) Follow(requester *api.Requester, request *api.FollowRequest) *ap
 	}()
 	if delay := s.nextResponseTime - r.scheduler.Now(); delay > 0 {
 		sched.RunUnlocked(&r.mutex, func() { r.scheduler.Sleep(delay) })
+	}
+	if r.deferResponse != nil {
+		sched.RunUnlocked(&r.mutex, r.deferResponse)
 	}
 	for !r.isClosed {
 		now = r.scheduler.Now()

@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,12 +27,13 @@ type dialState struct {
 // Dials overlap, one per probeInterval, so that none of them relies on TCP's retransmission of a SYN.
 type monitor struct {
 	*Conn
-	spare       *subchannel
-	dialResults chan dialResult
-	dials       dialState
-	checkTime   time.Duration
-	loss        appliedLoss
-	moves       moveState
+	spare          *subchannel
+	dialResults    chan dialResult
+	dials          dialState
+	checkTime      time.Duration
+	loss           appliedLoss
+	moves          moveState
+	handshakeCount atomic.Int64 // dials that TCP has completed, and that wait for the peer's process
 }
 
 func (m *monitor) run() {
@@ -159,6 +163,10 @@ func (m *monitor) dialAfter(now, interval time.Duration, isSkipped func(address 
 	if m.dials.lastTime != 0 && now-m.dials.lastTime < interval {
 		return
 	}
+	// Further handshakes would only lengthen the queue of a slow hub node, until none ends within dialTimeout.
+	if m.options.IsWideArea && m.handshakeCount.Load() >= int64(idleDialInterval/interval) {
+		return
+	}
 	m.dials.lastTime = now
 	addresses := m.getSites().sortAddresses(*m.addresses.Load())
 	for count := 0; count < len(addresses) && isSkipped(addresses[m.dials.addressIndex%len(addresses)]); count++ {
@@ -170,7 +178,7 @@ func (m *monitor) dialAfter(now, interval time.Duration, isSkipped func(address 
 
 func (m *monitor) startDial(address string, isMove bool) {
 	m.tasks.Go(func() {
-		subchannel, err := dialSubchannel(m.ctx, &m.options, address, func() { notify(m.wakeSignal) })
+		subchannel, err := m.dialCounted(address)
 		if err != nil {
 			err = fmt.Errorf("connect to %s: %w", address, err)
 		}
@@ -182,6 +190,21 @@ func (m *monitor) startDial(address string, isMove bool) {
 			}
 		}
 	})
+}
+
+// dialCounted maintains handshakeCount.
+func (m *monitor) dialCounted(address string) (*subchannel, error) {
+	options, connectedCount := m.options, int64(0)
+	defer func() { m.handshakeCount.Add(-connectedCount) }()
+	options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := m.options.connect(ctx, address)
+		if err == nil {
+			connectedCount++
+			m.handshakeCount.Add(1)
+		}
+		return conn, err
+	}
+	return dialSubchannel(m.ctx, &options, address, func() { notify(m.wakeSignal) })
 }
 
 func (m *monitor) acceptDialResult(result dialResult) {

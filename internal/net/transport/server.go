@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"leasefs/api"
+	"leasefs/internal/core/cpugate"
 	"leasefs/internal/net/pki"
 )
 
@@ -28,23 +29,26 @@ const (
 	// abandonedTimeout frees the connections that clients replaced during a cut.
 	abandonedTimeout  = 20 * time.Second
 	streamWorkerCount = 16
+	// A handshake that starts within maxHandshakeWait ends before its client's dialTimeout.
+	maxHandshakeWait = 2 * time.Second
 )
 
 var errRevoked = errors.New("the certificate of the peer is revoked")
 
 // Server serves gRPC to other nodes.
 type Server struct {
-	grpc        *grpc.Server
-	credentials *pki.Credentials
-	patterns    map[string][]pki.Identity // by service name; fixed before Serve
-	methods     map[string]unaryMethod    // by full name; fixed before Serve
-	isDegraded  atomic.Bool
-	unsentBytes atomic.Int64 // of multiplexed responses
-	mirrors     mirrorService
-	direct      directConns
-	losses      lossNotices
-	region      string   // fixed before Serve
-	contacts    sync.Map // *contactTimes by office
+	grpc          *grpc.Server
+	credentials   *pki.Credentials
+	patterns      map[string][]pki.Identity // by service name; fixed before Serve
+	methods       map[string]unaryMethod    // by full name; fixed before Serve
+	isDegraded    atomic.Bool
+	unsentBytes   atomic.Int64 // of multiplexed responses
+	mirrors       mirrorService
+	direct        directConns
+	losses        lossNotices
+	region        string        // fixed before Serve
+	contacts      sync.Map      // *contactTimes by office
+	handshakeGate *cpugate.Gate // optional; fixed before Serve
 }
 
 // NewServer returns a server that completes a handshake only with nodes that match one of peerPatterns.
@@ -97,6 +101,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	return nil
 }
+
+// DeferHandshakes precedes Serve. While the processors are saturated, established connections then go first, and
+// the server closes the connections whose handshakes it cannot start in time.
+func (s *Server) DeferHandshakes() { s.handshakeGate = cpugate.New(1) }
 
 // SetDegraded advises the clients that have an alternative to move to another node.
 func (s *Server) SetDegraded(isDegraded bool) { s.isDegraded.Store(isDegraded) }
@@ -180,6 +188,11 @@ type serverCredentials struct {
 }
 
 func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), maxHandshakeWait)
+	defer cancel()
+	if err := c.server.handshakeGate.Wait(ctx); err != nil {
+		return nil, nil, err
+	}
 	mirrored := &mirroredConn{Conn: suppressProbeRTT(rawConn)}
 	socket := &observedConn{Conn: mirrored}
 	client := &client{replySignal: make(chan struct{}, 1), tcpConn: rawConn, mirrored: mirrored, socket: socket}

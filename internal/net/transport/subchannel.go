@@ -52,16 +52,19 @@ type subchannel struct {
 	stopMirrors context.CancelFunc // nil without mirrors
 }
 
+func (o *DialOptions) connect(ctx context.Context, address string) (net.Conn, error) {
+	if o.Dial != nil {
+		return o.Dial(ctx, "tcp", address)
+	}
+	return (&net.Dialer{Control: selectSocketControl(o.IsWideArea)}).DialContext(ctx, "tcp", address)
+}
+
 // dialSubchannel returns once the peer has accepted this node's certificate and answered a probe.
 // It calls onChange when the subchannel breaks.
 func dialSubchannel(ctx context.Context, options *DialOptions, address string, onChange func()) (*subchannel, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dial := options.Dial
-	if dial == nil {
-		dial = (&net.Dialer{Control: selectSocketControl(options.IsWideArea)}).DialContext
-	}
-	rawConn, err := dial(ctx, "tcp", address)
+	rawConn, err := options.connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
