@@ -108,9 +108,8 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 	}
 	response, err := n.router.Call(newForward(group, requester, request), timeout)
 	if err == nil && request.GetLookup().GetIncludePath() {
-		directoryID := request.GetLookup().Key.DirectoryId
-		links, err := n.router.FindLinks([]string{directoryID}, pathTimeout)
-		return &api.HubResponse{Lookup: &api.LookupResponse{Entry: response.Response.Lookup.Entry, Path: links.ListPathKeys(directoryID)}}, err
+		path, err := n.paths.FindPathKeys(request.GetLookup().Key.DirectoryId)
+		return &api.HubResponse{Lookup: &api.LookupResponse{Entry: response.Response.Lookup.Entry, Path: path}}, err
 	}
 	return response.Response, err
 }

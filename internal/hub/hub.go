@@ -70,6 +70,7 @@ type Node struct {
 	config         Config
 	host           *multiraft.Host
 	router         *router.Router
+	paths          *router.PathFinder
 	relay          *relay.Relay
 	registry       *registry.Server
 	renewals       *renewalBatcher
@@ -100,6 +101,7 @@ func NewNode(config Config) (*Node, error) {
 		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup, ListPeers: func() []string { return n.host.ListLivePeers() },
 	})
+	n.paths = router.NewPathFinder(n.router)
 	n.registry = registry.NewServer(n.tasks)
 	n.relay = relay.New(n.tasks, n.router, config.ShardCount, config.DeferFeed)
 	n.renewals = &renewalBatcher{scheduler: n.tasks, router: n.router, shardCount: config.ShardCount}

@@ -24,18 +24,26 @@ func (r *Router) FindLastLinks(directoryIDs []string, timeout time.Duration) (Li
 }
 
 func (r *Router) findLinks(directoryIDs []string, includeRemoved bool, timeout time.Duration) (Links, *api.HubError) {
-	links, deadline := Links{}, r.config.Scheduler.Now()+timeout
+	links := Links{}
+	return links, r.completeLinks(links, directoryIDs, includeRemoved, r.config.Scheduler.Now()+timeout)
+}
+
+// completeLinks adds to links those of directoryIDs and their ancestors that it lacks.
+func (r *Router) completeLinks(links Links, directoryIDs []string, includeRemoved bool, deadline time.Duration) *api.HubError {
 	isRequested := map[string]bool{namespace.RootID: true, namespace.RootKey.DirectoryID: true}
 	for {
 		request := &api.FindLinksRequest{IncludeRemoved: includeRemoved}
 		for _, directoryID := range directoryIDs {
+			for count := len(links); links[directoryID] != nil && count > 0; count-- {
+				directoryID = links[directoryID].ParentId
+			}
 			if !isRequested[directoryID] {
 				isRequested[directoryID] = true
 				request.DirectoryIds = append(request.DirectoryIds, directoryID)
 			}
 		}
 		if len(request.DirectoryIds) == 0 {
-			return links, nil
+			return nil
 		}
 		found, err := r.readLinks(request, links, deadline)
 		directoryIDs = found
@@ -46,7 +54,7 @@ func (r *Router) findLinks(directoryIDs []string, includeRemoved bool, timeout t
 			directoryIDs = append(directoryIDs, found...)
 		}
 		if err != nil {
-			return links, err
+			return err
 		}
 	}
 }
@@ -54,13 +62,18 @@ func (r *Router) findLinks(directoryIDs []string, includeRemoved bool, timeout t
 // readLinks adds the answers of all shards to links, and returns their parents.
 func (r *Router) readLinks(request *api.FindLinksRequest, links Links, deadline time.Duration) (parentIDs []string, err *api.HubError) {
 	responses, err := r.CallShards(&api.ForwardRequest{Body: &api.ForwardRequest_FindLinks{FindLinks: request}}, deadline-r.config.Scheduler.Now())
+	return links.addResponses(responses), err
+}
+
+// addResponses returns the parents of the added links.
+func (l Links) addResponses(responses []*api.ForwardResponse) (parentIDs []string) {
 	for _, response := range responses {
 		for _, link := range response.Links {
-			links[link.DirectoryId] = link
+			l[link.DirectoryId] = link
 			parentIDs = append(parentIDs, link.ParentId)
 		}
 	}
-	return parentIDs, err
+	return parentIDs
 }
 
 // ListAncestors returns directoryID and its ancestors, up to the root or a directory without a known link.

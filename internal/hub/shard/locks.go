@@ -42,9 +42,8 @@ func (s *queryService) listLocks(c *call, request *api.ListLocksRequest) (*api.L
 			return
 		}
 		for _, holder := range s.sessions.listUnreachableHolders() {
-			for _, grant := range view.Leases().ListGrants(holder) {
-				key := namespace.DecodeKey(grant.Key)
-				if held, _ := view.GetLease(key); (scope.DirectoryID == "" || key.DirectoryID == scope.DirectoryID) && !addLock(key, held, true) {
+			for _, key := range view.Leases().ListHeldKeys(holder, scope.DirectoryID) {
+				if held, _ := view.GetLease(key); !addLock(key, held, true) {
 					return
 				}
 			}

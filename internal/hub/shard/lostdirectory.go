@@ -10,9 +10,10 @@ import (
 
 const (
 	linkScanInterval = 24 * time.Hour
-	// linkCheckInterval precedes each check of up to linkCheckSize directories.
+	// linkCheckInterval precedes each check of up to linkCheckSize directories. Each shard looks up each of them, and all
+	// scans start when a hub node has failed.
 	linkCheckInterval = 2 * time.Second
-	linkCheckSize     = 1024
+	linkCheckSize     = 128
 	// A check reads the shards at different times, so it can miss the link of a directory that moves in between.
 	linkCheckCount = 4
 )

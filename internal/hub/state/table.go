@@ -43,14 +43,10 @@ func (v LeaseView) ScanLeases(directoryID string, visit func(namespace.Key, leas
 // ListGrants returns the leases of holder, without entries.
 func (v LeaseView) ListGrants(holder lease.Holder) []*api.Grant {
 	var grants []*api.Grant
-	prefix := joinHolder(prefixHeld, holder)
-	v.scanKeys(prefix, func(key string) bool {
-		grants = append(grants, &api.Grant{Key: splitKey(prefix, key).Encode()})
-		return true
-	})
 	position := v.GetFeedPosition()
-	for _, grant := range grants {
-		key := namespace.DecodeKey(grant.Key)
+	for _, key := range v.ListHeldKeys(holder, "") {
+		grant := &api.Grant{Key: key.Encode()}
+		grants = append(grants, grant)
 		held := getRecord[api.LeaseRecord](v.View, joinKey(prefixLease, key))
 		grant.Fence, grant.FormerFence = held.GetFence(), held.GetFormerFence()
 		if key.Name == "" {
@@ -58,6 +54,20 @@ func (v LeaseView) ListGrants(holder lease.Holder) []*api.Grant {
 		}
 	}
 	return grants
+}
+
+// ListHeldKeys returns the names that holder has leased in a directory, or in all if directoryID is empty.
+func (v LeaseView) ListHeldKeys(holder lease.Holder, directoryID string) (keys []namespace.Key) {
+	prefix := joinHolder(prefixHeld, holder)
+	scanPrefix := prefix
+	if directoryID != "" {
+		scanPrefix = joinParts(prefix, directoryID)
+	}
+	v.scanKeys(scanPrefix, func(key string) bool {
+		keys = append(keys, splitKey(prefix, key))
+		return true
+	})
+	return keys
 }
 
 // ListHeldDirectories returns the IDs of the directories in which holder has a lease.
