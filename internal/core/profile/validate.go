@@ -198,9 +198,14 @@ func CheckPattern(pattern string) error {
 	return nil
 }
 
+var patternListPattern = regexp.MustCompile(`[,;] *\*\.`)
+
 func checkNamePattern(pattern string) error {
 	if pattern == "" || strings.Contains(pattern, "/") {
 		return fmt.Errorf(`%q is not the pattern of a name without its directory, like "*.tmp"`, pattern)
+	}
+	if patternListPattern.MatchString(pattern) {
+		return fmt.Errorf(`%q has several patterns; write them like ["*.tmp", "*.new"]`, pattern)
 	}
 	return CheckPattern(pattern)
 }

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -40,7 +42,7 @@ func Read(path string, reader io.Reader, maxBytes int) (*File, error) {
 	if err := file.DecodeKnownKeys(&document); err != nil {
 		return nil, err
 	}
-	file.Check(tomlkeys.FindRepeated(document))
+	file.Check(tomlkeys.FindMisread(document))
 	return file, nil
 }
 
@@ -67,14 +69,35 @@ func (f *File) describeDecodeError(err error) error {
 		return nil
 	}
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeError.Position()
-		message := strings.TrimPrefix(decodeError.Error(), "toml: ")
+		line, column := decodeError.Position()
+		message := f.rewordMessage(strings.TrimPrefix(decodeError.Error(), "toml: "), line, column)
 		if key := decodeError.Key(); len(key) > 0 {
 			message = strings.Join(key, ".") + ": " + message
 		}
 		return fmt.Errorf("%s:%d: %s", f.Path, line, message)
 	}
 	return fmt.Errorf("%s: %w", f.Path, err)
+}
+
+var (
+	mismatchPattern = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type (u?int|bool|string|\[\]string)\d*$`)
+	expectedValues  = map[string]string{
+		"int": "a number without quotes", "uint": "a number without quotes", "bool": "true or false without quotes",
+		"string": "a string in quotes", "[]string": `a list such as ["a", "b"]`,
+	}
+)
+
+// rewordMessage replaces the decoder's Go types, and its name for the first byte of a multi-byte character.
+func (f *File) rewordMessage(message string, line, column int) string {
+	if match := mismatchPattern.FindStringSubmatch(message); match != nil {
+		return fmt.Sprintf("expected %s, but the value is a TOML %s", expectedValues[match[2]], match[1])
+	}
+	if lines := bytes.Split(f.Text, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
+		if character, size := utf8.DecodeRune(lines[line-1][column-1:]); size > 1 {
+			return fmt.Sprintf("column %d has the character %#U; TOML needs plain spaces and straight quotes", column, character)
+		}
+	}
+	return message
 }
 
 func findKeyLines(text []byte) map[string]int {

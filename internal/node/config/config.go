@@ -18,6 +18,7 @@ import (
 	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
 	"leasefs/internal/net/pki"
+	"leasefs/internal/storage/objectstore"
 )
 
 // DefaultPath is the configuration of an installed node.
@@ -128,7 +129,10 @@ func LoadHub(path string) (*Hub, error) {
 	source.Check("lease_term", checkRange(hub.LeaseTerm, MinLeaseTerm, MaxLeaseTerm))
 	source.Check("history_retention", checkRange(hub.HistoryRetention, Duration(time.Second), MaxRetention))
 	source.Check("collection_interval", checkRange(hub.CollectionInterval, Duration(time.Second), MaxRetention))
-	if !IsURL(hub.ObjectStore) {
+	if IsURL(hub.ObjectStore) {
+		_, err := objectstore.ParseURL(hub.ObjectStore)
+		source.Check("object_store", err)
+	} else {
 		source.resolvePath("object_store", &hub.ObjectStore)
 	}
 	if _, found := hub.Hubs[hub.Name]; !found {

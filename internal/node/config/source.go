@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -75,6 +76,9 @@ func (s *source) resolvePath(key string, path *string) {
 	if *path == "" {
 		s.Check(key, errors.New("the path is empty"))
 		return
+	}
+	if strings.HasPrefix(*path, "~") {
+		s.Check(key, fmt.Errorf("%q starts with \"~\", which only a shell expands; write the whole path", *path))
 	}
 	if !filepath.IsAbs(*path) {
 		*path = filepath.Join(filepath.Dir(s.Path), *path)

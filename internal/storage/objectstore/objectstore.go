@@ -77,6 +77,17 @@ func Open(location string) (Store, error) {
 	if !strings.Contains(location, "://") {
 		return openDirectory(location)
 	}
+	parsed, err := ParseURL(location)
+	if err != nil {
+		return nil, err
+	} else if parsed.Scheme == "s3" {
+		return openS3(parsed, s3StallTimeout)
+	}
+	return openDirectory(parsed.Path)
+}
+
+// ParseURL checks the syntax of a location that is a URL, without any I/O.
+func ParseURL(location string) (*url.URL, error) {
 	parsed, err := url.Parse(location)
 	if err != nil {
 		// The url.Error is dropped because it quotes the URL, which may contain a password.
@@ -86,9 +97,9 @@ func Open(location string) (Store, error) {
 	case parsed.User != nil:
 		return nil, fmt.Errorf("%w: object store URL must not contain credentials", ErrInvalidArgument)
 	case parsed.Scheme == "s3":
-		return openS3(parsed, s3StallTimeout)
+		return parsed, checkS3URL(parsed)
 	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "":
-		return openDirectory(parsed.Path)
+		return parsed, nil
 	}
 	return nil, fmt.Errorf("%w: object store URL %q is neither file:///PATH nor s3://BUCKET/PREFIX",
 		ErrInvalidArgument, location)

@@ -39,26 +39,39 @@ type s3Store struct {
 	isVersioned atomic.Bool
 }
 
-// openS3 builds the client from explicit options. The SDK's default configuration would query
-// instance metadata.
-func openS3(location *url.URL, stallTimeout time.Duration) (Store, error) {
+func checkS3URL(location *url.URL) error {
 	query, err := url.ParseQuery(location.RawQuery)
 	if err != nil {
-		return nil, fmt.Errorf("%w: S3 URL query: %w", ErrInvalidArgument, err)
+		return fmt.Errorf("%w: S3 URL query: %w", ErrInvalidArgument, err)
 	}
 	for name := range query {
 		if !slices.Contains(s3Parameters, name) {
-			return nil, fmt.Errorf("%w: S3 URL parameter %q is not one of %q", ErrInvalidArgument, name, s3Parameters)
+			return fmt.Errorf("%w: S3 URL parameter %q is not one of %q", ErrInvalidArgument, name, s3Parameters)
 		}
 	}
+	if location.Host == "" {
+		return fmt.Errorf("%w: S3 URL %q has no bucket", ErrInvalidArgument, location)
+	}
+	if prefix := strings.Trim(location.Path, "/"); prefix != "" {
+		if err := validateKey(prefix); err != nil {
+			return fmt.Errorf("S3 URL prefix: %w", err)
+		}
+	}
+	if endpoint := query.Get("endpoint"); endpoint != "" {
+		parsed, err := url.Parse(endpoint)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return fmt.Errorf("%w: S3 endpoint %q is not an http or https URL", ErrInvalidArgument, endpoint)
+		}
+	}
+	return nil
+}
+
+// openS3 builds the client from explicit options. The SDK's default configuration would query
+// instance metadata. checkS3URL must have accepted location.
+func openS3(location *url.URL, stallTimeout time.Duration) (_ Store, err error) {
+	query := location.Query()
 	store := &s3Store{bucket: location.Host, prefix: strings.Trim(location.Path, "/")}
-	if store.bucket == "" {
-		return nil, fmt.Errorf("%w: S3 URL %q has no bucket", ErrInvalidArgument, location)
-	}
 	if store.prefix != "" {
-		if err := validateKey(store.prefix); err != nil {
-			return nil, fmt.Errorf("S3 URL prefix: %w", err)
-		}
 		store.prefix += "/"
 	}
 	options := s3.Options{
@@ -69,10 +82,6 @@ func openS3(location *url.URL, stallTimeout time.Duration) (Store, error) {
 		HTTPClient:                 newHTTPClient(stallTimeout),
 	}
 	if endpoint := query.Get("endpoint"); endpoint != "" {
-		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("%w: S3 endpoint %q is not an http or https URL", ErrInvalidArgument, endpoint)
-		}
 		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
 	}
 	if options.Credentials, err = newCredentialsProvider(query.Get("credentials_file"), credentialsLifetime); err != nil {

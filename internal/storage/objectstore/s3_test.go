@@ -163,7 +163,7 @@ func FuzzOpenS3(f *testing.F) {
 	f.Add("/some/prefix", "http://127.0.0.1:1")
 	f.Fuzz(func(t *testing.T, path, endpoint string) {
 		location := &url.URL{Host: "bucket", Path: path, RawQuery: url.Values{"endpoint": {endpoint}}.Encode()}
-		if store, err := openS3(location, time.Second); err == nil {
+		if store, err := openS3(location, time.Second); err == nil && checkS3URL(location) == nil {
 			require.Regexp(t, keyPattern, store.(*s3Store).prefix+"a")
 		}
 	})

@@ -95,7 +95,9 @@ func readCredentials(path string) (aws.Credentials, error) {
 			err = cmp.Or(toml.Unmarshal(text, &keys), toml.Unmarshal(text, &document))
 		}
 		if err == nil {
-			_, err = tomlkeys.FindRepeated(document)
+			if key, misread := tomlkeys.FindMisread(document); misread != nil {
+				err = fmt.Errorf("%s: %w", key, misread)
+			}
 		}
 		if err != nil {
 			return aws.Credentials{}, fmt.Errorf("read S3 credentials_file %s: %w", path, err)
