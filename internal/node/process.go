@@ -24,6 +24,7 @@ import (
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/metrics"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/transport"
@@ -292,12 +293,7 @@ func (p *process) runPeriodically(firstDelay, interval time.Duration, step func(
 
 // sleep returns false if the process ends first.
 func (p *process) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-p.ctx.Done():
-		return false
-	}
+	return channel.Sleep(p.ctx, duration) == nil
 }
 
 // serveStatus serves the status with the role's part filled in by describe.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/admin"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/frontend/fuse"
 	"leasefs/internal/net/pki"
 )
@@ -93,10 +94,7 @@ func (n *node) setStateLocked(state NodeState) {
 
 func (n *node) markChangedLocked() {
 	n.changeTime = time.Now()
-	select {
-	case n.pollNow <- struct{}{}:
-	default:
-	}
+	channel.Notify(n.pollNow)
 }
 
 // getFreshReportLocked returns the node's report if it was made after the last fault.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"leasefs/internal/core/channel"
 )
 
 const (
@@ -126,13 +128,6 @@ func (s *stream) getConditions() Conditions {
 	return conditions
 }
 
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 func waitForSignal(ctx context.Context, signal chan struct{}) bool {
 	select {
 	case <-signal:
@@ -156,7 +151,7 @@ func (s *stream) readSegments(ctx context.Context) {
 		s.segments = append(s.segments, segment{data, departureTime.Add(conditions.RTT / 2)})
 		s.inFlightBytes += len(data)
 		s.mutex.Unlock()
-		notify(s.appended)
+		channel.Notify(s.appended)
 		if len(data) == 0 || !sleepUntil(ctx, departureTime.Add(-QueueDelay)) {
 			return
 		}
@@ -261,7 +256,7 @@ func (s *stream) deliverSegments(ctx context.Context) bool {
 			s.mutex.Lock()
 			s.inFlightBytes -= len(next.data)
 			s.mutex.Unlock()
-			notify(s.removed)
+			channel.Notify(s.removed)
 		}
 	}
 }

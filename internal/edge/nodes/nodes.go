@@ -89,7 +89,7 @@ func (t *Table) InvalidateNode(changed *Node) {
 
 // LoadRoot creates the node of the root directory.
 func (t *Table) LoadRoot() {
-	root := &Node{id: filesystem.RootNode, key: namespace.RootKey, inode: NewRootInode(), referenceCount: 1}
+	root := &Node{id: filesystem.RootNode, key: namespace.RootKey, inode: namespace.NewRootInode(), referenceCount: 1}
 	root.revisions.revision, root.times.record = filesystem.Revision(filesystem.RootNode), t.loadDirectoryTime(namespace.RootID)
 	t.root, t.nextID = root, uint64(root.id)
 	t.nodes[root.id], t.linkedNodes[root.key], t.directoryNodes[namespace.RootID] = root, root, root

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"leasefs/api"
-	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/content"
 )
 
@@ -46,11 +45,6 @@ func (v View) GetDraft() *api.Draft {
 		return v.PendingDraft
 	}
 	return content.NewDraft(v.Inode.GetContent())
-}
-
-// NewRootInode returns the root's attributes until an administrator sets them.
-func NewRootInode() *api.Inode {
-	return &api.Inode{Kind: api.Kind_KIND_DIRECTORY, Name: namespace.RootKey.Name, FileId: namespace.RootID, Mode: 0o777}
 }
 
 // GetContentID also identifies a symlink or an imported file.

@@ -84,7 +84,7 @@ func (t *Tree) GetView(key namespace.Key) nodes.View {
 	}
 	current.Inode, current.VersionID = current.Entry.GetInode(), current.Entry.GetVersionId()
 	if current.Inode == nil && key == namespace.RootKey {
-		current.Inode = nodes.NewRootInode()
+		current.Inode = namespace.NewRootInode()
 	}
 	return current
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/filesystem"
 )
 
@@ -101,10 +102,7 @@ func (b *Breaker) Invalidate(node filesystem.NodeID) {
 func (b *Breaker) ExpectGrant(node filesystem.NodeID) { b.scheduleNodeChecks(node, firstCheckDelay) }
 
 func (b *Breaker) requestSweep() {
-	select {
-	case b.sweepDue <- struct{}{}:
-	default:
-	}
+	channel.Notify(b.sweepDue)
 }
 
 func (b *Breaker) scheduleNodeChecks(node filesystem.NodeID, delay time.Duration) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/rangelock"
@@ -160,7 +161,7 @@ func (t *rangeTable) addWait(added *rangeConflict) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for holder, stepCount := added.held.Owner, 0; stepCount < len(t.waits); stepCount++ {
-		index := slices.IndexFunc(t.waits, func(wait *rangeConflict) bool { return wait.owner == holder && !isClosed(wait.changed) })
+		index := slices.IndexFunc(t.waits, func(wait *rangeConflict) bool { return wait.owner == holder && !channel.IsClosed(wait.changed) })
 		if index < 0 {
 			break
 		}
@@ -176,13 +177,4 @@ func (t *rangeTable) removeWait(removed *rangeConflict) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.waits = slices.DeleteFunc(t.waits, func(wait *rangeConflict) bool { return wait == removed })
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/net/transport"
 )
@@ -153,7 +154,7 @@ func (c *Client) runTransfer(ctx context.Context, f *flow, t transfer) error {
 	defer monitor.Wait()
 	defer cancel(nil)
 	monitor.Go(func() { cancel(c.waitForStall(ctx)) })
-	notify(c.startSignal)
+	channel.Notify(c.startSignal)
 	var firstFailureAt time.Time
 	for failureCount := 1; ; failureCount++ {
 		err := c.runAttempt(ctx, f, t)
@@ -178,7 +179,7 @@ func (c *Client) runTransfer(ctx context.Context, f *flow, t transfer) error {
 			return fmt.Errorf("%w: %d attempts failed: %w", packstore.ErrUnavailable, failureCount, err)
 		}
 		c.logger.Debug("bulk transfer attempt failed", "failure_count", failureCount, "error", err)
-		if err := sleep(ctx, min(time.Duration(failureCount)*retryDelay, openTimeout)); err != nil {
+		if err := channel.Sleep(ctx, min(time.Duration(failureCount)*retryDelay, openTimeout)); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 )
 
 const (
@@ -13,14 +14,6 @@ const (
 	// Probes continue for probeLinger after the last transfer, so that the next one finds the base delay known.
 	probeLinger, lingerInterval = time.Second, 100 * time.Millisecond
 )
-
-// notify sets a signal of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
 
 // runProber measures the link's queues while there are transfers. Without replies the pacers keep their rates.
 func (c *Client) runProber(blob api.BlobClient) {
@@ -32,9 +25,9 @@ func (c *Client) runProber(blob api.BlobClient) {
 		}
 		if err := c.probeUntilIdle(blob); err != nil {
 			if !c.isIdle() {
-				notify(c.startSignal)
+				channel.Notify(c.startSignal)
 			}
-			_ = sleep(c.lifetime, retryDelay) // the loop sees the end of the lifetime
+			_ = channel.Sleep(c.lifetime, retryDelay) // the loop sees the end of the lifetime
 		}
 	}
 }
@@ -69,7 +62,7 @@ func (c *Client) probeUntilIdle(blob api.BlobClient) error {
 		if err := stream.Send(probe); err != nil {
 			return err
 		}
-		if err := sleep(ctx, probeInterval); err != nil {
+		if err := channel.Sleep(ctx, probeInterval); err != nil {
 			return err
 		}
 		if c.isIdle() {
@@ -82,13 +75,4 @@ func (c *Client) probeUntilIdle(blob api.BlobClient) error {
 		busyTime = time.Since(c.startTime)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
 )
 
@@ -181,7 +182,7 @@ func (s *scheduler) update(change func()) {
 		s.throttle.recordGrant(s.pacer, f.isPrefetch(), now)
 		freeWindowBytes -= byteCount
 		s.chargeLocked(byteCount)
-		notify(f.wakeup)
+		channel.Notify(f.wakeup)
 	}
 	// Refunds are for flows that wait now. Saved for later, they would make a burst.
 	s.tokenBytes = min(s.tokenBytes, maxTokenBytes)
@@ -199,7 +200,7 @@ func (s *scheduler) startNextFlowsLocked(byteCount int) {
 	for _, f := range queue {
 		if !f.isStartDue {
 			f.isStartDue = true
-			notify(f.wakeup)
+			channel.Notify(f.wakeup)
 		}
 		if byteCount -= f.totalBytes - f.grantedBytes; byteCount <= 0 {
 			return

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/dev/wanem"
 	"leasefs/internal/net/transport"
@@ -43,7 +44,7 @@ type blockedStream struct {
 }
 
 func (s blockedStream) RecvMsg(message any) error {
-	_ = sleep(s.Context(), time.Until(s.repairTime)) // RecvMsg reports a cancellation
+	_ = channel.Sleep(s.Context(), time.Until(s.repairTime)) // RecvMsg reports a cancellation
 	return s.ClientStream.RecvMsg(message)
 }
 

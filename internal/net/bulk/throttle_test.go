@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
 )
 
@@ -43,7 +44,7 @@ func startModelOffice(ctx context.Context, hubUplink *modelQueue, roundTrip time
 	o := &modelOffice{scheduler: newScheduler(time.Now()), hubUplink: hubUplink, link: &modelQueue{rate: 50 * megabit}, roundTrip: roundTrip}
 	o.isDownlink = true
 	go func() {
-		for sleep(ctx, probeInterval) == nil {
+		for channel.Sleep(ctx, probeInterval) == nil {
 			grantedBytes, sendTime := o.updateRate(), time.Since(o.startTime)
 			o.requestBytes(0, func() {
 				now := time.Since(o.startTime)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
 )
 
@@ -32,7 +33,7 @@ func (c *Client) runWarmUps(cold *connection) {
 	case <-c.warmUpSignal:
 	case <-c.lifetime.Done():
 	}
-	for pause := warmUpCheckInterval; sleep(c.lifetime, pause) == nil; {
+	for pause := warmUpCheckInterval; channel.Sleep(c.lifetime, pause) == nil; {
 		pause = warmUpCheckInterval
 		for range maxWarmUpCount {
 			usage := cold.GetUsage()
@@ -58,7 +59,7 @@ func (c *Client) downloadPadding(cold *connection, totalBytes int) error {
 	f.restart(totalBytes)
 	defer f.restart(0)
 	f.assignConnection(cold)
-	notify(c.startSignal)
+	channel.Notify(c.startSignal)
 	var mutex sync.Mutex // guards receivedBytes
 	receivedBytes := 0
 	calls, callCtx := errgroup.WithContext(ctx)

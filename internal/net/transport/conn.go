@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/net/pki"
 )
 
@@ -174,7 +175,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, response any,
 	}
 	if slices.Contains(options, grpc.CallOption(longPoll{})) {
 		if c.pollCount.Add(1) == 1 {
-			notify(c.wakeSignal)
+			channel.Notify(c.wakeSignal)
 		}
 		defer c.pollCount.Add(-1)
 	} else {
@@ -227,7 +228,7 @@ func (c *Conn) startCall() (finishCall func()) {
 
 func (c *Conn) requestProbe() {
 	c.isProbeRequested.Store(true)
-	notify(c.wakeSignal)
+	channel.Notify(c.wakeSignal)
 }
 
 func (c *Conn) waitForSubchannel(ctx context.Context) (*subchannel, error) {
@@ -250,7 +251,7 @@ func (c *Conn) waitForSubchannel(ctx context.Context) (*subchannel, error) {
 			timeout = time.After(connectWait)
 			c.waiterCount.Add(1)
 			defer c.waiterCount.Add(-1)
-			notify(c.wakeSignal)
+			channel.Notify(c.wakeSignal)
 		}
 		select {
 		case <-connectSignal:

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"leasefs/internal/core/channel"
 )
 
 // dialErrorLogInterval limits the log of an outage.
@@ -204,7 +206,7 @@ func (m *monitor) dialCounted(address string) (*subchannel, error) {
 		}
 		return conn, err
 	}
-	return dialSubchannel(m.ctx, &options, address, func() { notify(m.wakeSignal) })
+	return dialSubchannel(m.ctx, &options, address, func() { channel.Notify(m.wakeSignal) })
 }
 
 func (m *monitor) acceptDialResult(result dialResult) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 )
 
 const (
@@ -37,7 +38,7 @@ func (q *batchQueue) push(part *api.CallPart) bool {
 		return false
 	}
 	q.parts = append(q.parts, part)
-	notify(q.readySignal)
+	channel.Notify(q.readySignal)
 	return true
 }
 

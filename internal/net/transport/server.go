@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/cpugate"
 	"leasefs/internal/net/pki"
 )
@@ -173,7 +174,7 @@ type client struct {
 // replyIfSilentSince has a probe answered if nothing was sent for replySilence after startTime.
 func (c *client) replyIfSilentSince(startTime int64) {
 	if c.socket.readTime.Load()-max(startTime, c.socket.writeTime.Load()) >= int64(replySilence) {
-		notify(c.replySignal)
+		channel.Notify(c.replySignal)
 	}
 }
 
@@ -208,7 +209,7 @@ func (c serverCredentials) ServerHandshake(rawConn net.Conn) (net.Conn, credenti
 		}
 		client.replyIfSilentSince(firstUnansweredTime)
 		if client.reportedDegraded.Load() != c.server.isDegraded.Load() {
-			notify(client.replySignal)
+			channel.Notify(client.replySignal)
 		}
 		return nil
 	}

@@ -95,11 +95,3 @@ func (c *observedConn) Write(data []byte) (int, error) {
 	c.writeTime.Store(int64(readClock()))
 	return c.Conn.Write(data)
 }
-
-// notify sets a signal of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/net/pki"
 )
 
@@ -243,7 +244,7 @@ func (s *subchannel) probeAfter(now, maxSilence time.Duration) {
 		}
 		s.probeTime = now
 	}
-	notify(s.probeSignal)
+	channel.Notify(s.probeSignal)
 }
 
 // close fails the calls in progress.

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/fetch"
-	"leasefs/internal/edge/filestore/task"
 )
 
 const (
@@ -78,7 +78,7 @@ func (p *pinner) add(root *api.Content, delta int) {
 	key := fetch.GetContentKey(root)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	defer task.Notify(p.signal)
+	defer channel.Notify(p.signal)
 	changed := p.pins[key]
 	if changed == nil {
 		changed = &pin{root: root, missingBytes: root.Size}

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/freelist"
-	"leasefs/internal/edge/filestore/task"
 )
 
 const (
@@ -50,7 +50,7 @@ func (s *Store) SetRole(role content.Role) {
 	for id := range s.segments {
 		s.dropHoldLocked(id)
 	}
-	task.Notify(s.dropSignal)
+	channel.Notify(s.dropSignal)
 }
 
 // GetRole returns the argument of the last SetRole.
@@ -204,7 +204,7 @@ func (s *Store) reportDropped() {
 			s.droppedIDs = s.droppedIDs[len(ids):]
 			s.mutex.Unlock()
 		}
-		task.Notify(s.dropSignal)
+		channel.Notify(s.dropSignal)
 		s.config.Tasks.Sleep(dropInterval)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/task"
 	"leasefs/internal/storage/kv"
@@ -138,7 +139,7 @@ func (s *Store) releaseLocked(id string) {
 	}
 	if segment.referenceCount--; segment.referenceCount == 0 {
 		s.unreferenced[segment] = struct{}{}
-		task.Notify(s.deleteSignal)
+		channel.Notify(s.deleteSignal)
 	}
 }
 
@@ -147,7 +148,7 @@ func (s *Store) Sweep() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isSwept = true
-	task.Notify(s.deleteSignal)
+	channel.Notify(s.deleteSignal)
 }
 
 func (s *Store) deleteUnreferenced() {
@@ -176,7 +177,7 @@ func (s *Store) deleteIfUnreferenced(segment *Segment) {
 	}
 	if segment.getState().wasPushed && len(s.droppedIDs) < maxDroppedCount {
 		s.droppedIDs = append(s.droppedIDs, segment.id)
-		task.Notify(s.dropSignal)
+		channel.Notify(s.dropSignal)
 	}
 	deleted := segment.getState()
 	segment.updateState(func() {

@@ -7,6 +7,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"leasefs/internal/core/channel"
 )
 
 // Group is a set of goroutines that may grow concurrently with Close.
@@ -39,12 +41,7 @@ func (g *Group) Go(function func()) (isStarted bool) {
 
 // Sleep waits for duration, and returns false if Close interrupts it.
 func (g *Group) Sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-g.ctx.Done():
-		return false
-	}
+	return channel.Sleep(g.ctx, duration) == nil
 }
 
 // Wait waits for a value from signal, and returns an error if Close interrupts it.
@@ -63,14 +60,6 @@ func (g *Group) Close() {
 	g.cancel()
 	g.mutex.Unlock()
 	g.running.Wait()
-}
-
-// Notify puts a value in signal, a channel of capacity 1, unless one is there.
-func Notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // DrainQueue handles the items of queue until group closes.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/edge/content"
 )
 
@@ -38,15 +39,6 @@ func (p *packProgress) markSent() {
 	})
 }
 
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
-}
-
 // storeTime estimates how long the hub takes to store a pack that it has received.
 type storeTime struct {
 	mutex   sync.Mutex
@@ -59,7 +51,7 @@ func (s *storeTime) addSample(stored *packProgress, roundTrip time.Duration, err
 	defer s.mutex.Unlock()
 	if err != nil {
 		s.samples = nil
-	} else if isClosed(stored.sent) {
+	} else if channel.IsClosed(stored.sent) {
 		s.samples = append(s.samples[max(len(s.samples)-maxSampleCount+1, 0):], max(time.Since(stored.sendTime)-roundTrip, 0))
 	}
 }
@@ -104,7 +96,7 @@ func (u *upload) reportSent(root *api.Content, onSent content.SentFunc) {
 	}
 	var packIDs []string
 	for _, next := range packs {
-		if !isClosed(next.finished) && !slices.Contains(packIDs, next.id) {
+		if !channel.IsClosed(next.finished) && !slices.Contains(packIDs, next.id) {
 			packIDs = append(packIDs, next.id)
 		}
 	}

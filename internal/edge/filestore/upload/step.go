@@ -9,11 +9,11 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/checkpoint"
 	"leasefs/internal/edge/filestore/freelist"
-	"leasefs/internal/edge/filestore/task"
 )
 
 const (
@@ -207,7 +207,7 @@ func (c *stepChunk) releaseData() {
 func (u *upload) finishStep(finished *step, err error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	defer task.Notify(u.progress)
+	defer channel.Notify(u.progress)
 	if err != nil {
 		u.err, finished.hasFailed = err, true
 		return

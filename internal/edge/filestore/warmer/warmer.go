@@ -11,6 +11,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/filestore/cache"
@@ -70,7 +71,7 @@ func enqueue(queue chan<- *api.Content, root *api.Content) {
 }
 
 // StartCacheCopy follows the start of a stream on the standby. It does not block.
-func (w *Warmer) StartCacheCopy() { task.Notify(w.joinSignal) }
+func (w *Warmer) StartCacheCopy() { channel.Notify(w.joinSignal) }
 
 // Announce does nothing except on a primary with a standby. It does not block.
 func (w *Warmer) Announce(root *api.Content) {

@@ -8,7 +8,6 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/observed"
-	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/storage/kv"
 )
@@ -70,7 +69,7 @@ func (r *Receiver) keepIfDisplaced(op *call.Operation, path string, stored repli
 
 // resolveFilePath may block. It returns the key of the file or symlink at path.
 func (r *Receiver) resolveFilePath(path string) (key namespace.Key, isFound bool) {
-	inode := nodes.NewRootInode()
+	inode := namespace.NewRootInode()
 	for name := range strings.SplitSeq(path, "/") {
 		if !namespace.IsDirectory(inode) {
 			return key, false
