@@ -206,18 +206,18 @@ func (o *grantOffice) startBackgroundTasks(ctx context.Context) {
 	})
 }
 
-// followFeeds polls the feeds of all shards together, or each by itself if the hub is of an earlier release.
+// followFeeds polls the feeds of all shards together.
 func (o *grantOffice) followFeeds(ctx context.Context) error {
 	request := &api.FollowRequest{Cursors: make([]uint64, len(o.shards)), Wait: int64(hubPollWait), StreamId: 1}
-	watchFeed := func(shard uint32, wait time.Duration) error {
-		watch := &api.WatchRequest{Shard: shard, Cursor: request.Cursors[shard], Wait: int64(wait)}
+	watchFeed := func(shard uint32) error {
+		watch := &api.WatchRequest{Shard: shard, Cursor: request.Cursors[shard]}
 		response, err := o.callHub(ctx, &api.HubRequest{Body: &api.HubRequest_Watch{Watch: watch}})
 		request.Cursors[shard] = response.GetWatch().GetCursor()
 		return err
 	}
 	var err error
 	for shard := range o.run.shardCount {
-		err = errors.Join(err, watchFeed(shard, 0)) // a cursor of 0 skips to the end of the feed
+		err = errors.Join(err, watchFeed(shard)) // a cursor of 0 skips to the end of the feed
 	}
 	for err == nil && ctx.Err() == nil {
 		var response *api.HubResponse
@@ -226,16 +226,10 @@ func (o *grantOffice) followFeeds(ctx context.Context) error {
 			request.Cursors[changes.Shard] = changes.Cursor
 		}
 		for _, shard := range response.GetFollow().GetLaggingShards() {
-			err = errors.Join(err, watchFeed(shard, 0))
+			err = errors.Join(err, watchFeed(shard))
 		}
 	}
-	if control.GetCode(err) != api.HubError_INVALID {
-		return err
-	}
-	for shard := range o.run.shardCount {
-		o.startLoop(ctx, 0, func() error { return watchFeed(shard, hubPollWait) })
-	}
-	return nil
+	return err
 }
 
 // pollRecalls releases each recalled name in a request of its own, as a filer does.
