@@ -93,3 +93,15 @@ Each fuzzer ran for 12 s on four workers, and none found a failing input. `FuzzD
 
 Not fuzzed: records that a node reads back from its own checksummed store, sweep and deployment records (library decoders behind authenticated
 encryption), and text from `/proc` and Samba's tools.
+
+## Hand-written code beside a library
+
+| Code | Library | Outcome |
+|---|---|---|
+| A process's descriptors, and the search for `notifyd` | `prometheus/procfs` | Replaced. |
+| A thread's exit flag | The same | Replaced, and put back: the library adds three system calls and scans 40 fields, and every close of an SMB write handle asks. |
+| Groups and pending signals of `status`; `syscall`, `children`, `mem` | The same | Kept: it reads none of them. One function now finds a field for three former parsers. |
+| `fdinfo` | The same | Kept: it matches regular expressions against each line, and SMB requests read this file. |
+| Security descriptors in `ntacl` | `cloudsoda/sddl`, also its revision of November 2026 | Kept. It converts between bytes and SDDL text, and exports no entry or SID, so evaluation would need a parser of that text. Samba's offsets also count from its own header. |
+
+`deadcode -test ./...` finds no unreachable function. Without `-test` it lists only packages for tests.

@@ -19,12 +19,10 @@ func isTerminating(threadID uint32) bool {
 	if err != nil {
 		return true
 	}
-	for line := range strings.Lines(status) {
-		field, value, _ := strings.Cut(line, ":")
-		if field == "SigPnd" || field == "ShdPnd" {
-			if mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64); mask&terminationMask != 0 {
-				return true
-			}
+	for _, field := range []string{"SigPnd", "ShdPnd"} {
+		value, _ := procinfo.FindField(status, field)
+		if mask, _ := strconv.ParseUint(value, 16, 64); mask&terminationMask != 0 {
+			return true
 		}
 	}
 	return false

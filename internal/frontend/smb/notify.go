@@ -3,14 +3,11 @@ package smb
 import (
 	"errors"
 	"net"
-	"os"
 	"path"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/core/filesystem"
@@ -93,16 +90,16 @@ func (n *notifier) close() {
 
 // findNotifyDaemon returns the process ID, inside its namespace, of the notifyd in a session.
 func findNotifyDaemon(sessionID int) (uint64, error) {
-	directories, _ := filepath.Glob("/proc/[0-9]*") // the pattern is valid
-	for _, directory := range directories {
-		processID, _ := strconv.Atoi(filepath.Base(directory))
-		if found, err := unix.Getsid(processID); err != nil || found != sessionID {
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		return 0, err
+	}
+	for _, process := range processes {
+		if found, err := unix.Getsid(process.PID); err != nil || found != sessionID {
 			continue
 		}
-		status, _ := os.ReadFile(directory + "/status") // the process may have ended
-		if _, processIDs, isFound := strings.Cut(string(status), "\nNSpid:"); isFound && strings.HasPrefix(string(status), "Name:\tsmbd-notifyd\n") {
-			processIDs, _, _ = strings.Cut(processIDs, "\n")
-			return strconv.ParseUint(processIDs[strings.LastIndexByte(processIDs, '\t')+1:], 10, 64)
+		if status, err := process.NewStatus(); err == nil && status.Name == "smbd-notifyd" && len(status.NSpids) > 0 {
+			return status.NSpids[len(status.NSpids)-1], nil
 		}
 	}
 	return 0, errors.New("notifyd is not running")

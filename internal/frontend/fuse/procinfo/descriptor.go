@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,30 +23,39 @@ func ReadDescriptorTarget(processID uint32, descriptor int) (string, error) {
 
 // ListDescriptors returns nothing for a process whose files the kernel is closing because it has ended.
 func ListDescriptors(processID uint32) (descriptors []int, err error) {
-	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
-	for _, entry := range entries {
-		descriptor, _ := strconv.Atoi(entry.Name())
-		descriptors = append(descriptors, descriptor)
+	process, err := procfs.NewProc(int(processID))
+	if err != nil {
+		return nil, err
+	}
+	numbers, err := process.FileDescriptors()
+	for _, number := range numbers {
+		descriptors = append(descriptors, int(number))
 	}
 	return descriptors, err
 }
 
-// readInodeNumber returns false if descriptor is closed. Linux shows the number since 5.14.
-func readInodeNumber(processID uint32, descriptor int) (inodeNumber uint64, isKnown bool) {
-	text, _ := ReadThreadFile(processID, "fdinfo/"+strconv.Itoa(descriptor))
-	_, text, _ = strings.Cut(text, "\nino:\t")
-	text, _, _ = strings.Cut(text, "\n")
-	inodeNumber, err := strconv.ParseUint(text, 10, 64)
-	return inodeNumber, err == nil
+type openFile struct {
+	inodeNumber uint64
+	isWritable  bool
 }
 
-// readInodeNumbers yields each descriptor with its inode number, highest descriptor first.
-func readInodeNumbers(processID uint32) iter.Seq2[int, uint64] {
-	return func(yield func(int, uint64) bool) {
-		descriptors, _ := ListDescriptors(processID)
+// readOpenFile returns false if descriptor is closed. Linux shows the inode number since 5.14.
+func readOpenFile(processID uint32, descriptor int) (file openFile, isKnown bool) {
+	text, _ := ReadThreadFile(processID, "fdinfo/"+strconv.Itoa(descriptor))
+	inodeText, _ := FindField(text, "ino")
+	flagsText, _ := FindField(text, "flags")
+	inodeNumber, err := strconv.ParseUint(inodeText, 10, 64)
+	flags, _ := strconv.ParseUint(flagsText, 8, 64)
+	return openFile{inodeNumber, flags&unix.O_ACCMODE != unix.O_RDONLY}, err == nil
+}
+
+// readOpenFiles yields each descriptor with its file, highest descriptor first.
+func readOpenFiles(processID uint32) iter.Seq2[int, openFile] {
+	return func(yield func(int, openFile) bool) {
+		descriptors, _ := ListDescriptors(processID) // a process that has ended has none
 		slices.Sort(descriptors)
 		for _, descriptor := range slices.Backward(descriptors) {
-			if inodeNumber, isKnown := readInodeNumber(processID, descriptor); isKnown && !yield(descriptor, inodeNumber) {
+			if file, isKnown := readOpenFile(processID, descriptor); isKnown && !yield(descriptor, file) {
 				return
 			}
 		}
@@ -55,12 +65,12 @@ func readInodeNumbers(processID uint32) iter.Seq2[int, uint64] {
 // FindInodeDescriptor returns a descriptor of the process that has inodeNumber, and tries likelyDescriptor first.
 // mayBeOpen is false if the kernel shows that there is none.
 func FindInodeDescriptor(processID uint32, inodeNumber uint64, likelyDescriptor int) (descriptor int, mayBeOpen bool) {
-	if found, isKnown := readInodeNumber(processID, likelyDescriptor); isKnown && found == inodeNumber {
+	if found, isKnown := readOpenFile(processID, likelyDescriptor); isKnown && found.inodeNumber == inodeNumber {
 		return likelyDescriptor, true
 	}
 	hasNumbers := false
-	for descriptor, found := range readInodeNumbers(processID) {
-		if found == inodeNumber {
+	for descriptor, found := range readOpenFiles(processID) {
+		if found.inodeNumber == inodeNumber {
 			return descriptor, true
 		}
 		hasNumbers = true
@@ -70,8 +80,8 @@ func FindInodeDescriptor(processID uint32, inodeNumber uint64, likelyDescriptor 
 
 // CountInodeDescriptors returns the number of the process's descriptors for which the kernel shows inodeNumber.
 func CountInodeDescriptors(processID uint32, inodeNumber uint64) (descriptorCount int) {
-	for _, found := range readInodeNumbers(processID) {
-		if found == inodeNumber {
+	for _, found := range readOpenFiles(processID) {
+		if found.inodeNumber == inodeNumber {
 			descriptorCount++
 		}
 	}
@@ -80,12 +90,8 @@ func CountInodeDescriptors(processID uint32, inodeNumber uint64) (descriptorCoun
 
 // CountWriteDescriptors returns how many writable descriptors with inodeNumber the thread has, with those of its descendants if includesDescendants is set.
 func CountWriteDescriptors(threadID uint32, inodeNumber uint64, includesDescendants bool) (count int) {
-	descriptors, _ := ListDescriptors(threadID) // a process that has ended has none
-	for _, descriptor := range descriptors {
-		text, _ := ReadThreadFile(threadID, fmt.Sprint("fdinfo/", descriptor))
-		var position, flags, mountID, number uint64
-		if _, err := fmt.Sscanf(text, "pos: %d\nflags: %o\nmnt_id: %d\nino: %d", &position, &flags, &mountID, &number); err == nil &&
-			number == inodeNumber && flags&unix.O_ACCMODE != unix.O_RDONLY {
+	for _, found := range readOpenFiles(threadID) {
+		if found.inodeNumber == inodeNumber && found.isWritable {
 			count++
 		}
 	}

@@ -6,16 +6,16 @@ import (
 )
 
 // ReadGroups returns the supplementary groups of a thread, or nil if they are unknown.
-func ReadGroups(threadID uint32) (groups []uint32) {
+func ReadGroups(threadID uint32) []uint32 {
 	status, _ := ReadThreadFile(threadID, "status") // on failure the groups stay unknown
-	for line := range strings.Lines(status) {
-		if fields, isFound := strings.CutPrefix(line, "Groups:"); isFound {
-			groups = []uint32{}
-			for field := range strings.FieldsSeq(fields) {
-				if gid, err := strconv.ParseUint(field, 10, 32); err == nil {
-					groups = append(groups, uint32(gid))
-				}
-			}
+	fields, isFound := FindField(status, "Groups")
+	if !isFound {
+		return nil
+	}
+	groups := []uint32{}
+	for field := range strings.FieldsSeq(fields) {
+		if gid, err := strconv.ParseUint(field, 10, 32); err == nil {
+			groups = append(groups, uint32(gid))
 		}
 	}
 	return groups

@@ -52,6 +52,17 @@ func IsExiting(threadID uint32) bool {
 	return err != nil || flags&exitingFlag != 0
 }
 
+// FindField returns the value of the line "name: value" in text. Package procfs lacks the groups and the signals
+// of the file "status", and tries several regular expressions on each line of "fdinfo".
+func FindField(text, name string) (value string, isFound bool) {
+	for line := range strings.Lines(text) {
+		if field, value, _ := strings.Cut(line, ":"); field == name {
+			return strings.TrimSpace(value), true
+		}
+	}
+	return "", false
+}
+
 func readSystemCallFields(threadID uint32) []string {
 	call, _ := ReadThreadFile(threadID, "syscall")
 	// The thread may not have gone to sleep yet, which takes it microseconds unless it has been preempted.
