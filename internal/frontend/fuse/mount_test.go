@@ -55,6 +55,8 @@ func (f waitingFileSystem) Open(caller filesystem.Caller, _ filesystem.NodeID, f
 	return filesystem.OpenResult{}, filesystem.ErrInterrupted
 }
 
+func (waitingFileSystem) GetSpace(filesystem.NodeID) (totalBytes, freeBytes uint64) { return 0, 0 }
+
 func (waitingFileSystem) Forget(filesystem.NodeID, uint64)       {}
 func (waitingFileSystem) Release(filesystem.HandleID)            {}
 func (waitingFileSystem) AbandonUnlessSaved(filesystem.HandleID) {}
