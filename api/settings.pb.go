@@ -29,6 +29,7 @@ type FirmSettings struct {
 	Profiles      []*StoredProfile       `protobuf:"bytes,3,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Snapshots     []*NamedSnapshot       `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
 	Quotas        []*Quota               `protobuf:"bytes,5,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Shares        []*Share               `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,90 @@ func (x *FirmSettings) GetQuotas() []*Quota {
 	return nil
 }
 
+func (x *FirmSettings) GetShares() []*Share {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// Share exports a directory over SMB.
+type Share struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	DirectoryIds  []string               `protobuf:"bytes,3,rep,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"` // of the components of path, outermost first
+	IsReadOnly    bool                   `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	Offices       []string               `protobuf:"bytes,5,rep,name=offices,proto3" json:"offices,omitempty"` // that may serve and cache it; empty for all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Share) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Share) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Share) GetDirectoryIds() []string {
+	if x != nil {
+		return x.DirectoryIds
+	}
+	return nil
+}
+
+func (x *Share) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *Share) GetOffices() []string {
+	if x != nil {
+		return x.Offices
+	}
+	return nil
+}
+
 // Quota limits the current bytes beneath a directory.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -110,7 +195,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +207,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +220,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{1}
+	return file_settings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Quota) GetDirectoryId() string {
@@ -173,7 +258,7 @@ type NamedSnapshot struct {
 
 func (x *NamedSnapshot) Reset() {
 	*x = NamedSnapshot{}
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +270,7 @@ func (x *NamedSnapshot) String() string {
 func (*NamedSnapshot) ProtoMessage() {}
 
 func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +283,7 @@ func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedSnapshot.ProtoReflect.Descriptor instead.
 func (*NamedSnapshot) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{2}
+	return file_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NamedSnapshot) GetId() string {
@@ -247,7 +332,7 @@ type StoredProfile struct {
 
 func (x *StoredProfile) Reset() {
 	*x = StoredProfile{}
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +344,7 @@ func (x *StoredProfile) String() string {
 func (*StoredProfile) ProtoMessage() {}
 
 func (x *StoredProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +357,7 @@ func (x *StoredProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredProfile.ProtoReflect.Descriptor instead.
 func (*StoredProfile) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{3}
+	return file_settings_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredProfile) GetName() string {
@@ -300,7 +385,7 @@ type BlockedUser struct {
 
 func (x *BlockedUser) Reset() {
 	*x = BlockedUser{}
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +397,7 @@ func (x *BlockedUser) String() string {
 func (*BlockedUser) ProtoMessage() {}
 
 func (x *BlockedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +410,7 @@ func (x *BlockedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedUser.ProtoReflect.Descriptor instead.
 func (*BlockedUser) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{4}
+	return file_settings_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockedUser) GetUid() uint32 {
@@ -353,13 +438,21 @@ var File_settings_proto protoreflect.FileDescriptor
 
 const file_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x0esettings.proto\x12\aleasefs\"\xf7\x01\n" +
+	"\x0esettings.proto\x12\aleasefs\"\x9f\x02\n" +
 	"\fFirmSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x129\n" +
 	"\rblocked_users\x18\x02 \x03(\v2\x14.leasefs.BlockedUserR\fblockedUsers\x122\n" +
 	"\bprofiles\x18\x03 \x03(\v2\x16.leasefs.StoredProfileR\bprofiles\x124\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x16.leasefs.NamedSnapshotR\tsnapshots\x12&\n" +
-	"\x06quotas\x18\x05 \x03(\v2\x0e.leasefs.QuotaR\x06quotas\"_\n" +
+	"\x06quotas\x18\x05 \x03(\v2\x0e.leasefs.QuotaR\x06quotas\x12&\n" +
+	"\x06shares\x18\x06 \x03(\v2\x0e.leasefs.ShareR\x06shares\"\x90\x01\n" +
+	"\x05Share\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12#\n" +
+	"\rdirectory_ids\x18\x03 \x03(\tR\fdirectoryIds\x12 \n" +
+	"\fis_read_only\x18\x04 \x01(\bR\n" +
+	"isReadOnly\x12\x18\n" +
+	"\aoffices\x18\x05 \x03(\tR\aoffices\"_\n" +
 	"\x05Quota\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1f\n" +
@@ -391,24 +484,26 @@ func file_settings_proto_rawDescGZIP() []byte {
 	return file_settings_proto_rawDescData
 }
 
-var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_settings_proto_goTypes = []any{
 	(*FirmSettings)(nil),  // 0: leasefs.FirmSettings
-	(*Quota)(nil),         // 1: leasefs.Quota
-	(*NamedSnapshot)(nil), // 2: leasefs.NamedSnapshot
-	(*StoredProfile)(nil), // 3: leasefs.StoredProfile
-	(*BlockedUser)(nil),   // 4: leasefs.BlockedUser
+	(*Share)(nil),         // 1: leasefs.Share
+	(*Quota)(nil),         // 2: leasefs.Quota
+	(*NamedSnapshot)(nil), // 3: leasefs.NamedSnapshot
+	(*StoredProfile)(nil), // 4: leasefs.StoredProfile
+	(*BlockedUser)(nil),   // 5: leasefs.BlockedUser
 }
 var file_settings_proto_depIdxs = []int32{
-	4, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
-	3, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
-	2, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
-	1, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
+	4, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
+	3, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
+	2, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
+	1, // 4: leasefs.FirmSettings.shares:type_name -> leasefs.Share
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_settings_proto_init() }
@@ -422,7 +517,7 @@ func file_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_settings_proto_rawDesc), len(file_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,10 +89,10 @@ func (e *edge) prepareConsole() (start func(), err error) {
 		e.undo.push(func() { listener.Close() })
 	}
 	return func() {
-		history, reports := &report.History{}, api.NewReportsClient(e.controlConn)
+		history := &report.History{}
 		e.runPeriodically(firstReportDelay, report.Interval, func() { history.Add(e.config.Identity(), e.sendReport()) })
 		if listener != nil {
-			e.serveHTTP("serve console", listener, &http.Server{Handler: e.newConsole(password, history, reports), ReadTimeout: scrapeTimeout})
+			e.serveHTTP("serve console", listener, &http.Server{Handler: e.newConsole(password, history), ReadTimeout: scrapeTimeout})
 		}
 	}, nil
 }
@@ -112,23 +112,28 @@ func (e *edge) listenForConsole() (net.Listener, error) {
 	return tls.Listen("tcp", consoleConfig.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
 }
 
-func (e *edge) newConsole(password string, history *report.History, reports api.ReportsClient) http.Handler {
+func (e *edge) listReports(ctx context.Context) (*api.ListReportsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	response, err := api.NewReportsClient(e.controlConn).ListReports(ctx, &api.ListReportsRequest{})
+	if err != nil {
+		return nil, errors.New("the hub does not answer")
+	}
+	return response, nil
+}
+
+func (e *edge) newConsole(password string, history *report.History) http.Handler {
 	partnerHost, _, _ := net.SplitHostPort(e.config.PartnerAddress) // the configuration has been checked
 	return console.NewHandler(console.Config{
 		URL: e.formatConsoleURL(), PartnerName: e.config.PartnerName, PartnerHost: partnerHost,
-		Office: e.config.Office, Node: e.config.Name, Password: password, Logger: e.logger, ListUsers: e.firm.ListUsers, BlockUser: e.firm.BlockUser,
-		ListSnapshots: e.firm.ListSnapshots, CreateSnapshot: e.createSnapshot, DeleteSnapshot: e.firm.DeleteSnapshot,
-		ListQuotas: e.firm.ListQuotas, SetQuota: e.setQuota, RemoveQuota: e.removeQuota,
-		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
-		ListReports: func(ctx context.Context) (*api.ListReportsResponse, error) {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-			defer cancel()
-			response, err := reports.ListReports(ctx, &api.ListReportsRequest{})
-			if err != nil {
-				return nil, errors.New("the hub does not answer")
-			}
-			return response, nil
+		Office: e.config.Office, Node: e.config.Name, Password: password, Logger: e.logger, ListReports: e.listReports,
+		Settings: console.SettingsMethods{
+			ListUsers: e.firm.ListUsers, BlockUser: e.firm.BlockUser,
+			ListSnapshots: e.firm.ListSnapshots, CreateSnapshot: e.createSnapshot, DeleteSnapshot: e.firm.DeleteSnapshot,
+			ListQuotas: e.firm.ListQuotas, SetQuota: e.setQuota, RemoveQuota: e.removeQuota,
+			ListShares: e.listShares, AddShare: e.addShare, RemoveShare: e.removeShare,
 		},
+		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
 		GetOwnReport: func() *api.FilerReport {
 			own := &api.FilerReport{Office: e.config.Office, Node: e.config.Name}
 			for _, recorded := range history.List() {

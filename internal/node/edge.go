@@ -164,6 +164,7 @@ func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {
 		IsSambaRunning:  func() bool { return e.samba == nil || e.samba.IsRunning() },
 		Patterns:        e.firm.Patterns(),
 		CacheSize:       uint64(e.config.CacheSize),
+		Shares:          e.firm.Settings().Shares,
 		Logger:          e.logger,
 
 		EstimateUploadWindow: func(hubTime time.Duration) uint64 { return e.packs.EstimateLink().ComputeUploadWindow(hubTime) },

@@ -26,6 +26,9 @@ func (e *edge) startFirmSettings() (err error) {
 	}
 	e.runPeriodically(0, firm.RefreshInterval, func() { _ = e.firm.Refresh() }) // the status shows an outage or a full disk
 	e.runPeriodically(0, firm.RefreshInterval, e.refreshQuotas)
+	e.applyShares()
+	e.runPeriodically(firm.RefreshInterval, firm.RefreshInterval, e.applyShares)
+	serveSettingsQuery(e.process, admin.ListShares, e.listShares)
 	serveSettingsQuery(e.process, admin.ListQuotas, e.firm.ListQuotas)
 	serveSettingsQuery(e.process, admin.ListUsers, e.firm.ListUsers)
 	serveSettingsQuery(e.process, admin.ListProfiles, e.firm.ListProfiles)

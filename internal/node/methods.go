@@ -22,6 +22,8 @@ func (e *edge) serveFileMethods() {
 	handleChange(e, admin.CreateSnapshot, e.createSnapshot)
 	handleChange(e, admin.SetQuota, e.setQuota)
 	handleChange(e, admin.RemoveQuota, e.removeQuota)
+	handleChange(e, admin.AddShare, e.addShare)
+	handleChange(e, admin.RemoveShare, e.removeShare)
 	handleChange(e, admin.Revert, (*filer.Client).Revert)
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)

@@ -21,6 +21,7 @@ var productLayout = edgeLayout{
 		{"internal/edge/tree/entrywriter", component},
 		{"internal/edge/vfs/listing", sequence},
 		{"internal/edge/tree/notifier", component},
+		{"internal/edge/vfs/shares", sequence},
 		{"internal/edge/prefetcher", component},
 		{"internal/edge/vfs/pins", sequence},
 		{"internal/edge/conflicts/observed", component},

@@ -52,6 +52,7 @@ type account struct {
 	host           string // empty for 127.0.0.1
 	port           uint16
 	user, password string
+	share          string // empty for shareName
 }
 
 func getAccount(cluster *harness.Cluster, office int, user string) account {
@@ -84,7 +85,7 @@ func (a account) dial(t testing.TB) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	share, err := session.Mount(shareName)
+	share, err := session.Mount(cmp.Or(a.share, shareName))
 	connected := &client{Share: share, session: session, connection: connection, t: t}
 	t.Cleanup(func() { runtime.KeepAlive(connected) })
 	return connected, err
@@ -102,7 +103,7 @@ func (a account) connect(t testing.TB) (connected *client) {
 }
 
 func (a account) makeSmbclient(ctx context.Context, commands string) *exec.Cmd {
-	return exec.CommandContext(ctx, "stdbuf", "-oL", "smbclient", "//127.0.0.1/"+shareName, "--configfile", os.DevNull,
+	return exec.CommandContext(ctx, "stdbuf", "-oL", "smbclient", "//127.0.0.1/"+cmp.Or(a.share, shareName), "--configfile", os.DevNull,
 		"--port", strconv.Itoa(int(a.port)), "--user", a.user+"%"+a.password, "--command", commands)
 }
 

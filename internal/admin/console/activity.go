@@ -79,13 +79,13 @@ func (c *console) revertChanges(writer http.ResponseWriter, request *http.Reques
 }
 
 func (c *console) showUsers(writer http.ResponseWriter, request *http.Request) {
-	c.renderList(writer, request, "Users", c.ListUsers(), nil)
+	c.renderList(writer, request, "Users", c.Settings.ListUsers(), nil)
 }
 
 func (c *console) blockUser(writer http.ResponseWriter, request *http.Request) {
 	c.runAction(writer, request, "/users", func(context.Context) (string, error) {
 		change := admin.BlockRequest{User: strings.TrimSpace(request.PostFormValue("user")), IsBlocked: !request.PostForm.Has("unblock")}
-		response, err := c.BlockUser(change)
+		response, err := c.Settings.BlockUser(change)
 		logAction(c, request, admin.BlockUser, change, err)
 		return response.String(), err
 	})

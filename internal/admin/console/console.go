@@ -34,9 +34,14 @@ type Config struct {
 	// ListReports asks the hub. GetOwnReport returns this filer's samples up to now.
 	ListReports  func(ctx context.Context) (*api.ListReportsResponse, error)
 	GetOwnReport func() *api.FilerReport
-	ListUsers    func() admin.UsersResponse
-	BlockUser    func(admin.BlockRequest) (admin.BlockedUser, error)
+	Settings     SettingsMethods
 	Logger       *slog.Logger
+}
+
+// SettingsMethods are the methods of package admin that read and change the firm's settings.
+type SettingsMethods struct {
+	ListUsers func() admin.UsersResponse
+	BlockUser func(admin.BlockRequest) (admin.BlockedUser, error)
 
 	ListSnapshots  func(admin.SnapshotsRequest) admin.SnapshotsResponse
 	CreateSnapshot func(*filer.Client, admin.SnapshotRequest) (admin.SnapshotChange, error)
@@ -44,6 +49,9 @@ type Config struct {
 
 	ListQuotas            func() admin.QuotasResponse
 	SetQuota, RemoveQuota func(*filer.Client, admin.QuotaRequest) (admin.QuotaChange, error)
+
+	ListShares            func() admin.SharesResponse
+	AddShare, RemoveShare func(*filer.Client, admin.ShareRequest) (admin.ShareChange, error)
 }
 
 type console struct {
@@ -74,6 +82,8 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /usage", c.showUsage)
 	private.HandleFunc("GET /quotas", c.showQuotas)
 	private.HandleFunc("POST /quotas", c.changeQuota)
+	private.HandleFunc("GET /shares", c.showShares)
+	private.HandleFunc("POST /shares", c.changeShare)
 	private.HandleFunc("GET /snapshots", c.showSnapshots)
 	private.HandleFunc("POST /snapshots", c.changeSnapshot)
 	private.HandleFunc("GET /users", c.showUsers)

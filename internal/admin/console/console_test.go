@@ -100,7 +100,7 @@ func TestOfficesAreFilteredAndPaged(t *testing.T) {
 	c := newConsole(Config{
 		Office:       "leeds",
 		ListReports:  func(context.Context) (*api.ListReportsResponse, error) { return reports, nil },
-		ListUsers:    func() admin.UsersResponse { return admin.UsersResponse{} },
+		Settings:     SettingsMethods{ListUsers: func() admin.UsersResponse { return admin.UsersResponse{} }},
 		GetOwnReport: func() *api.FilerReport { return newReport("leeds", "leeds-a", newSample(admin.PairRolePrimary, 0)) },
 	})
 	for _, test := range []struct {

@@ -62,7 +62,7 @@ func (c *console) showOffices(writer http.ResponseWriter, request *http.Request)
 	}
 	list := selectOffices(rows, parsePageRequest(request))
 	if err == nil && role == admin.PairRolePrimary {
-		list.Alerts = c.ListUsers().Alerts
+		list.Alerts = c.Settings.ListUsers().Alerts
 	}
 	content.Data = list
 	c.render(writer, request, http.StatusOK, content)

@@ -9,15 +9,15 @@ import (
 )
 
 func (c *console) showQuotas(writer http.ResponseWriter, request *http.Request) {
-	c.renderList(writer, request, "Quotas", c.ListQuotas(), nil)
+	c.renderList(writer, request, "Quotas", c.Settings.ListQuotas(), nil)
 }
 
 func (c *console) changeQuota(writer http.ResponseWriter, request *http.Request) {
 	c.runAction(writer, request, "/quotas", func(ctx context.Context) (notice string, err error) {
 		selection := admin.QuotaRequest{Path: parsePath(request.PostForm), Size: strings.TrimSpace(request.PostFormValue("size"))}
-		method, perform := admin.SetQuota, c.SetQuota
+		method, perform := admin.SetQuota, c.Settings.SetQuota
 		if request.PostForm.Has("remove") {
-			method, perform = admin.RemoveQuota, c.RemoveQuota
+			method, perform = admin.RemoveQuota, c.Settings.RemoveQuota
 		}
 		change, err := callFiler(ctx, c, perform, selection)
 		logAction(c, request, method, selection, err)

@@ -9,7 +9,7 @@ import (
 )
 
 func (c *console) showSnapshots(writer http.ResponseWriter, request *http.Request) {
-	c.renderList(writer, request, "Snapshots", c.ListSnapshots(admin.SnapshotsRequest{}), nil)
+	c.renderList(writer, request, "Snapshots", c.Settings.ListSnapshots(admin.SnapshotsRequest{}), nil)
 }
 
 func (c *console) changeSnapshot(writer http.ResponseWriter, request *http.Request) {
@@ -17,10 +17,10 @@ func (c *console) changeSnapshot(writer http.ResponseWriter, request *http.Reque
 		selection := admin.SnapshotRequest{Path: parsePath(request.PostForm), Name: strings.TrimSpace(request.PostFormValue("name"))}
 		var change admin.SnapshotChange
 		if request.PostForm.Has("delete") {
-			change, err = c.DeleteSnapshot(selection)
+			change, err = c.Settings.DeleteSnapshot(selection)
 			logAction(c, request, admin.DeleteSnapshot, selection, err)
 		} else {
-			change, err = callFiler(ctx, c, c.CreateSnapshot, selection)
+			change, err = callFiler(ctx, c, c.Settings.CreateSnapshot, selection)
 			logAction(c, request, admin.CreateSnapshot, selection, err)
 		}
 		return change.String(), err

@@ -3,6 +3,7 @@ package filer
 import (
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -61,39 +62,49 @@ func (c *Client) locateDirectory(sharePath string) (*share.Location, error) {
 
 // PrepareSnapshot returns the spelled path and the ID of a directory, once the hub has this office's earlier saves.
 func (c *Client) PrepareSnapshot(sharePath string) (spelledPath, directoryID string, err error) {
-	if err := c.view.Caller.RequireAdministrator(); err != nil {
-		return "", "", err
+	return describeDirectory(c.locateCommittedDirectory(sharePath, true))
+}
+
+// LocateCommittedDirectory is PrepareSnapshot, but waits for this office's saves only if the hub lacks the directory.
+func (c *Client) LocateCommittedDirectory(sharePath string) (spelledPath, directoryID string, err error) {
+	return describeDirectory(c.locateCommittedDirectory(sharePath, false))
+}
+
+// LocateCommittedPath is LocateCommittedDirectory with the IDs of all components of the path.
+func (c *Client) LocateCommittedPath(sharePath string) (spelledPath string, directoryIDs []string, err error) {
+	target, err := c.locateCommittedDirectory(sharePath, false)
+	if err != nil {
+		return "", nil, err
 	}
-	if err := c.view.CatchUp(); err != nil {
-		return "", "", err
+	for component := target; component.Parent != nil; component = component.Parent {
+		directoryIDs = slices.Insert(directoryIDs, 0, component.GetDirectoryID())
 	}
-	if _, err := c.locateDirectory(sharePath); err != nil {
-		return "", "", err
-	}
-	if err := c.view.WaitInSlices(snapshotCommitTimeout, c.view.FileSystem.WaitCommitted); err != nil {
-		return "", "", fmt.Errorf("nothing was changed, because this office's saves are not committed yet: %w", err)
-	}
-	target, err := c.locateDirectory(sharePath) // its commit can give a new directory another ID
+	return target.Path, directoryIDs, nil
+}
+
+func describeDirectory(target *share.Location, err error) (spelledPath, directoryID string, _ error) {
 	if err != nil {
 		return "", "", err
 	}
 	return target.Path, target.GetDirectoryID(), nil
 }
 
-// LocateCommittedDirectory is PrepareSnapshot, but waits for this office's saves only if the hub lacks the directory.
-func (c *Client) LocateCommittedDirectory(sharePath string) (spelledPath, directoryID string, err error) {
+func (c *Client) locateCommittedDirectory(sharePath string, awaitsSaves bool) (*share.Location, error) {
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
-		return "", "", err
+		return nil, err
 	}
 	if err := c.view.CatchUp(); err != nil {
-		return "", "", err
+		return nil, err
 	}
 	target, err := c.locateDirectory(sharePath)
 	if err != nil {
-		return "", "", err
+		return nil, err
 	}
-	if label, err := c.view.FileSystem.GetLabel(target.Attributes.Node); err != nil || label.IsUncommitted {
-		return c.PrepareSnapshot(sharePath)
+	if label, err := c.view.FileSystem.GetLabel(target.Attributes.Node); !awaitsSaves && err == nil && !label.IsUncommitted {
+		return target, nil
 	}
-	return target.Path, target.GetDirectoryID(), nil
+	if err := c.view.WaitInSlices(snapshotCommitTimeout, c.view.FileSystem.WaitCommitted); err != nil {
+		return nil, fmt.Errorf("nothing was changed, because this office's saves are not committed yet: %w", err)
+	}
+	return c.locateDirectory(sharePath) // its commit can give a new directory another ID
 }

@@ -52,6 +52,7 @@ type Service struct {
 	settings     atomic.Pointer[api.FirmSettings]
 	patterns     *namepattern.Patterns
 	refreshMutex sync.Mutex // keeps an earlier response from replacing a later one
+	sharesMutex  sync.Mutex // held during ApplyShares
 }
 
 // Open reads the local copy.

@@ -6,7 +6,7 @@ import (
 	"leasefs/api"
 )
 
-// ErrPermission reports that the later permissions of a document exclude the caller from one of its earlier versions.
+// ErrPermission reports a refusal that the permissions of the file itself do not show: by those of a later version, a block or a share.
 var ErrPermission = errors.New("permission denied")
 
 // History is the part of a FileSystem that serves earlier versions.
@@ -16,6 +16,8 @@ type History interface {
 	ReadLimits(versions []*api.VersionRef) ([]*api.VersionLimits, error)
 	// ListPath returns the directories from below the root down to node.
 	ListPath(node NodeID) []*api.Inode
+	// IsExcluded reports whether a share that excludes the office has the directory, or is known to have an ancestor of it.
+	IsExcluded(directoryID string) bool
 	// FindAppliedCopy returns the version of node if that is an applied conflict copy, which is an earlier version of its original.
 	FindAppliedCopy(node NodeID) *api.Entry
 	// ReadCopyLimits returns the files and directories that uid must be able to read and to search because node is a visible

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namepattern"
@@ -28,6 +29,7 @@ type Config struct {
 	IsSambaRunning  func() bool                    // does not block; nil without an SMB export
 	Patterns        *namepattern.Patterns          // nil selects the defaults
 	CacheSize       uint64                         // of Content, in bytes; the catalog is filled in proportion
+	Shares          []*api.Share                   // at the start; see vfs.FileSystem.SetShares
 	Logger          *slog.Logger
 	// EstimateUploadWindow is that of committer.Office, or nil.
 	EstimateUploadWindow func(hubTime time.Duration) uint64

@@ -21,6 +21,7 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 // This file passes opens and reads to package prefetch, and follows its advice for each client.
@@ -41,6 +42,7 @@ type Prefetcher struct {
 	hub         *hubsession.Sessions
 	hubCalls    *hubcall.Caller
 	listings    *listing.Lister
+	shares      *shares.Table
 
 	runs     map[RunKey]*clientRun
 	projects projectTable
@@ -49,11 +51,11 @@ type Prefetcher struct {
 // New returns a Prefetcher with its collaborators.
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, leaseTable *leaseclient.Table, monitor *monitor.Monitor,
-	hub *hubsession.Sessions, hubCalls *hubcall.Caller, listings *listing.Lister,
+	hub *hubsession.Sessions, hubCalls *hubcall.Caller, listings *listing.Lister, shares *shares.Table,
 ) *Prefetcher {
 	return &Prefetcher{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, leaseTable: leaseTable, monitor: monitor, hub: hub, hubCalls: hubCalls,
-		listings: listings, runs: map[RunKey]*clientRun{},
+		listings: listings, runs: map[RunKey]*clientRun{}, shares: shares,
 	}
 }
 

@@ -188,6 +188,10 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 			table.isIncomplete = true
 			continue
 		}
+		if isExcluded, err := p.shares.IsExcluded(file.Key.DirectoryID); isExcluded {
+			table.isIncomplete = table.isIncomplete || err != nil
+			continue
+		}
 		if p.hubCalls.PreloadName(file.Key) != nil {
 			return nextPlanTime
 		}
@@ -297,7 +301,9 @@ func (p *Prefetcher) PrefetchChanges(changes []catalog.Change) {
 		if inode == nil || inode.GetAuthor().GetOffice() == p.config.Office || !p.isProjectDirectory(directoryID) {
 			continue
 		}
-		if namespace.IsDirectory(inode) || !p.projects.interests.IsUsed(directoryID, p.monitor.ReadWallTime()) {
+		if isExcluded, isKnown := p.shares.FindVerdict(directoryID); isExcluded && isKnown {
+			continue
+		} else if !isKnown || namespace.IsDirectory(inode) || !p.projects.interests.IsUsed(directoryID, p.monitor.ReadWallTime()) {
 			p.invalidatePlan()
 		} else if inode.GetContentId() != change.Previous.GetInode().GetContentId() {
 			entries = append(entries, change.Entry)

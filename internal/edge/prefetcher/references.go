@@ -50,6 +50,9 @@ func (p *Prefetcher) visitReferences(run *clientRun, document *prefetch.Document
 			if p.hubCalls.PreloadName(key) != nil || p.monitor.IsClosed() || run.hasEnded {
 				return true
 			}
+			if isExcluded, _ := p.shares.IsExcluded(key.DirectoryID); isExcluded { // after an error, the reader fetches the file
+				return true
+			}
 			entry := p.catalog.Get(key)
 			if inode := entry.GetInode(); inode != nil && inode.GetKind() == api.Kind_KIND_FILE && !entry.GetHidden() {
 				visit(key, inode)

@@ -23,6 +23,8 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs/changefeed"
 	"leasefs/internal/edge/vfs/manage"
+	"leasefs/internal/edge/vfs/pins"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 // Config holds the collaborators of a FileSystem.
@@ -54,6 +56,8 @@ type FileSystem struct {
 	outcomes   *outbox.Outcomes
 	status     *manage.StatusReader
 	manager    *manage.Manager
+	shares     *shares.Table
+	pinner     *pins.Pinner
 }
 
 var _ filesystem.FileSystem = (*FileSystem)(nil)
@@ -84,6 +88,15 @@ func (fs *FileSystem) Close() {
 	fs.handles.CloseFiles()
 	fs.monitor.MarkClosed()
 	fs.prefetcher.WakePrefetchTasks()
+}
+
+// SetShares replaces Config.Shares.
+func (fs *FileSystem) SetShares(firmShares []*api.Share) {
+	fs.monitor.Lock()
+	defer fs.monitor.Unlock()
+	if fs.shares.SetShares(firmShares) {
+		fs.pinner.InvalidateCachePins()
+	}
 }
 
 // ReturnLeases is manage.Manager.ReturnLeases.

@@ -50,6 +50,7 @@ import (
 	"leasefs/internal/edge/vfs/quota"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/vfs/shares"
 	"leasefs/internal/edge/vfs/sharing"
 	"leasefs/internal/edge/vfs/timers"
 	"leasefs/internal/edge/workingcopy/records"
@@ -85,8 +86,9 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	entryWriter := entrywriter.New(config, entries, hubSessions, setIndex, branches, loadedSets)
 	lister := listing.New(config, primaryTerm, entries, fileSets, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, hubCalls, setIndex, entryWriter)
 	changeNotifier := notifier.New(entries, waitLoop, nodeTable, hubSessions, nameTree, hubCalls)
-	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister)
-	pinner := pins.New(config, primaryTerm, entries, waitLoop, hubCalls, lister, filePrefetcher)
+	shareTable := shares.New(config, waitLoop, nodeTable, hubSessions, hubCalls)
+	filePrefetcher := prefetcher.New(config, primaryTerm, entries, leaseTable, waitLoop, hubSessions, hubCalls, lister, shareTable)
+	pinner := pins.New(config, primaryTerm, entries, waitLoop, hubCalls, lister, filePrefetcher, shareTable)
 	observedStore := observed.New(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameTree, editTable)
 	policy := apppolicy.New(config, entries, log, fileSets, hints, dispatcher, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries,
 		leaseManager, setIndex, branches, observedStore)
@@ -151,15 +153,15 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		editDriver, acquirer, locker, callRunner)
 	fileCalls := sharing.NewCalls(config, waitLoop, nodeTable, handleTable, hubCalls, participantTable, callRunner, saver, opener, attributeEditor, setHolder)
 	nameOperations := names.New(config, entries, waitLoop, nodeTable, hubSessions, nameTree, retries, lister, commitOrder, editDriver, logAppender, judge,
-		feedReceiver, resolver, locker, callRunner, saver, remover, opener)
+		feedReceiver, resolver, locker, callRunner, saver, remover, opener, shareTable)
 	renamer := names.NewRenamer(config, log, waitLoop, nodeTable, nameLocks, nameTree, editTable, policy, editDriver, logAppender, markers, flushes, judge,
-		resolver, locker, callRunner, saver, mover)
+		resolver, locker, callRunner, saver, mover, shareTable)
 	nameCalls := sharing.NewNameCalls(nodeTable, nameOperations, renamer, setHolder)
 	ledger := quota.NewLedger(config, primaryTerm, entries, log, waitLoop, nodeTable, handleTable, nameTree)
 	calls := quota.NewCalls(hubSessions, editTable, callRunner, saver, ledger, fileCalls, nameCalls)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
-	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations)
+	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations, shareTable)
 	manager := manage.NewManager(config, entries, leaseTable, waitLoop, nodeTable, nameTree, editTable, pinner, leaseManager, setIndex, policy, readerLocks,
 		idleLeases, editDriver, loadedSets, logAppender, judge, resolver, locker, callRunner, saver)
 
@@ -188,6 +190,6 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, History: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,
-		branches: branches, outcomes: outcomes, status: statusReader, manager: manager,
+		branches: branches, outcomes: outcomes, status: statusReader, manager: manager, shares: shareTable, pinner: pinner,
 	}
 }

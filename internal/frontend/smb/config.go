@@ -16,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"leasefs/internal/core/access/ntacl"
+	"leasefs/internal/core/sharerules"
 
 	"golang.org/x/crypto/md4" //nolint:staticcheck // NTLM defines the password hash as MD4
 )
@@ -90,11 +91,7 @@ func validateName(role, name string) error {
 }
 
 func (c *Config) validate() error {
-	problems := []error{validateName("share name", c.ShareName)}
-	switch strings.ToLower(c.ShareName) {
-	case "global", "globals", "homes", "printers":
-		problems = append(problems, fmt.Errorf("SMB share name %q is reserved by Samba", c.ShareName))
-	}
+	problems := []error{sharerules.ValidateName(c.ShareName)}
 	if !c.Address.IsValid() || c.Address.Port() == 0 || c.Address.Addr().Zone() != "" {
 		problems = append(problems, fmt.Errorf("SMB address %q needs an IP address and a port", c.Address))
 	}
@@ -158,13 +155,13 @@ func formatValidUsers(config *Config) string {
 }
 
 // formatSambaConfig needs a validated config.
-func formatSambaConfig(config *Config) []byte {
+func formatSambaConfig(config *Config, sections []section) []byte {
 	var text bytes.Buffer
 	err := configTemplate.Execute(&text, map[string]any{
 		"Config": config, "State": statePath, "Share": sharePath, "Run": runPath, "ValidUsers": formatValidUsers(config),
 		"FirstDomainID": ntacl.FirstDomainID, "IDRangeSize": idRangeSize, "LastID": ntacl.FirstDomainID + idRangeCount*idRangeSize - 1,
 		"Modules": vfsModules, "MinorVersion": config.minorVersion, "HealthSID": fmt.Sprint("S-1-22-1-", healthUID),
-		"AllowsCaching": config.allowsCaching(),
+		"AllowsCaching": config.allowsCaching(), "Sections": sections,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("smb.conf template: %v", err))

@@ -130,16 +130,11 @@ func (s *Server) BreakGrant(grant clientcache.Grant, state clientcache.State) er
 	if !grant.IsLease {
 		state &= clientcache.Read // an oplock can only become a shared one
 	}
-	message := encodeMessage(grant.ProcessID, messageBreakRequest, struct {
+	err := inside.sendMessage(grant.ProcessID, messageBreakRequest, struct {
 		File   fileID
 		OpenID uint64
 		State  clientcache.State
 	}{fileID{Device: table.device.Load(), Inode: grant.Inode}, grant.OpenID, state})
-	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(socket)
-		err = unix.Sendto(socket, message, 0, &unix.SockaddrUnix{Name: inside.getSocketPath(grant.ProcessID)})
-	}
 	if err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) { // a process that was killed leaves its records
 		return nil
 	}

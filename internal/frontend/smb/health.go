@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cloudsoda/go-smb2"
+
+	"leasefs/internal/core/sharerules"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	healthUID      = minUID - 1
 )
 
-// CheckHealth does what a client does first: it logs on, connects to the share and opens its root directory.
+// CheckHealth does what a client does first: it logs on, connects to a share of the whole tree and opens its root directory.
 func (s *Server) CheckHealth(ctx context.Context) error {
 	current := s.current.Load()
 	if current == nil || current.sessionID.Load() < 0 {
@@ -38,7 +40,7 @@ func (i *instance) openShare(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	// The root directory's permissions may admit only some users.
 	if _, err = share.Stat(""); err != nil && !errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("open the share %q at %s: %w", i.config.ShareName, i.config.Address, err)
+		return fmt.Errorf("open the share %q at %s: %w", sharerules.HelperName, i.config.Address, err)
 	}
 	return nil
 }
@@ -56,11 +58,11 @@ func (i *instance) connectShare(ctx context.Context) (*smb2.Share, net.Conn, err
 	session, err := dialer.DialConn(ctx, connection, address)
 	var share *smb2.Share
 	if err == nil {
-		share, err = session.Mount(i.config.ShareName)
+		share, err = session.Mount(sharerules.HelperName)
 	}
 	if err != nil {
 		connection.Close()
-		return nil, nil, fmt.Errorf("open the share %q at %s: %w", i.config.ShareName, address, err)
+		return nil, nil, fmt.Errorf("open the share %q at %s: %w", sharerules.HelperName, address, err)
 	}
 	return share, connection, nil
 }

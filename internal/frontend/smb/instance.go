@@ -37,6 +37,8 @@ type instance struct {
 	domain      atomic.Pointer[[3]uint32] // identifies the joined domain's SID
 	exits       chan error                // has room for every daemon
 	isEnding    atomic.Bool               // a daemon has exited, or stop has begun
+	isServing   atomic.Bool               // the daemons have started
+	sections    []section                 // in smb.conf; guarded by shareList.mutex
 	daemons     sync.WaitGroup
 	notifier    notifier
 	helper      helperConnection
@@ -50,18 +52,18 @@ func listDaemons(config *Config) []string {
 	return []string{"smbd"}
 }
 
-func newInstance(config *Config) (*instance, error) {
+func newInstance(config *Config, sections []section) (*instance, error) {
 	// Otherwise the health check could be answered by whatever has the port.
 	listener, err := net.Listen("tcp", config.Address.String())
 	if err != nil {
 		return nil, err
 	}
 	listener.Close()
-	started, err := startSandbox(config)
+	started, err := startSandbox(config, sections)
 	if err != nil {
 		return nil, err
 	}
-	created := &instance{config: config, sandbox: started, exits: make(chan error, len(listDaemons(config)))}
+	created := &instance{config: config, sandbox: started, sections: sections, exits: make(chan error, len(listDaemons(config)))}
 	created.sessionID.Store(-1)
 	created.helper.handles = semaphore.NewWeighted(maxHelperHandles)
 	return created, nil
@@ -153,7 +155,7 @@ func prepareStateDirectory(config Config) (*instance, error) {
 	config.MountPoint = config.StateDirectory // nothing is mounted yet, and nothing is exported
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	started, err := startSandbox(&config)
+	started, err := startSandbox(&config, listSections(&config, nil))
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 // Samba refuses an open whose lease key it has recorded for another file or path. The exception is the same path in a share
 // with another root, as in a share for home directories: it then breaks the lease, and opens the file without one.
 
-// otherShareRoot selects that exception.
+// otherShareRoot selects that exception. It precedes the share's real root.
 const otherShareRoot = "/renamed"
 
 // A value of leases.tdb has the number of its files, a fixed part for each, and then their strings in NDR.
@@ -104,15 +104,14 @@ func (r *leaseRecord) changePath(encodedID []byte, change func(*clientcache.Leas
 		if !bytes.HasPrefix(r.fixedPart[leaseFiles+leaseFileBytes*index:], encodedID) || texts[shareRootIndex] == nil || texts[relativePathIndex] == nil {
 			continue
 		}
-		recorded := clientcache.LeasePath{
-			Path: string(bytes.TrimSuffix(texts[relativePathIndex], []byte{0})), IsFormer: string(texts[shareRootIndex]) == otherShareRoot+"\x00",
-		}
+		shareRoot, isFormer := bytes.CutPrefix(texts[shareRootIndex], []byte(otherShareRoot))
+		recorded := clientcache.LeasePath{Path: string(bytes.TrimSuffix(texts[relativePathIndex], []byte{0})), IsFormer: isFormer}
 		changed := recorded
 		if change(&changed); changed == recorded {
 			continue
 		}
-		if texts[shareRootIndex], texts[relativePathIndex] = []byte(sharePath+"\x00"), []byte(changed.Path+"\x00"); changed.IsFormer {
-			texts[shareRootIndex] = []byte(otherShareRoot + "\x00")
+		if texts[shareRootIndex], texts[relativePathIndex] = shareRoot, []byte(changed.Path+"\x00"); changed.IsFormer {
+			texts[shareRootIndex] = slices.Concat([]byte(otherShareRoot), shareRoot)
 		}
 	}
 }

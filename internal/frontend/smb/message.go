@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"golang.org/x/sys/unix"
 )
 
 // Samba's processes send each other datagrams. This is their layout on a 64-bit little-endian machine:
@@ -33,6 +35,16 @@ func encodeMessage(processID uint64, messageType uint32, body any) []byte {
 	})
 	message, _ = binary.Append(message, binary.LittleEndian, body) // fails only for a type without a fixed size
 	return message
+}
+
+// sendMessage does not wait. It returns EAGAIN if the receiver's queue is full.
+func (s *sandbox) sendMessage(processID uint64, messageType uint32, body any) error {
+	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	return unix.Sendto(socket, encodeMessage(processID, messageType, body), 0, &unix.SockaddrUnix{Name: s.getSocketPath(processID)})
 }
 
 // getSocketPath returns the address at which this process reaches the process of the sandbox with processID.

@@ -34,7 +34,7 @@ type sandbox struct {
 	initInput   io.Closer
 }
 
-func startSandbox(config *Config) (*sandbox, error) {
+func startSandbox(config *Config, sections []section) (*sandbox, error) {
 	if err := os.MkdirAll(runPath, 0o755); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func startSandbox(config *Config) (*sandbox, error) {
 		return nil, fmt.Errorf("create namespaces: %w", err)
 	}
 	started := &sandbox{initProcess: initProcess, initInput: initInput}
-	if err := started.runInside(func() error { return prepareMounts(config) }); err != nil {
+	if err := started.runInside(func() error { return prepareMounts(config, sections) }); err != nil {
 		started.stop()
 		return nil, fmt.Errorf("prepare mounts: %w", err)
 	}
@@ -131,7 +131,7 @@ func mountAt(source, target, fileSystemType string, flags uintptr, options strin
 	return nil
 }
 
-func prepareMounts(config *Config) error {
+func prepareMounts(config *Config, sections []section) error {
 	unix.Umask(0o022)
 	// Nothing below may reach the host's mount table.
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
@@ -161,7 +161,7 @@ func prepareMounts(config *Config) error {
 		_ = unix.Unmount(other.Mountpoint, unix.MNT_DETACH) // fails if its edge has removed it meanwhile
 	}
 	return errors.Join(
-		os.WriteFile(configPath, formatSambaConfig(config), 0o644),
+		os.WriteFile(configPath, formatSambaConfig(config, sections), 0o644),
 		os.WriteFile(runPath+"/smbpasswd", formatPasswordFile(config.listAccounts()), 0o600),
 		replaceEtc(formatAccountFiles(config)))
 }

@@ -35,6 +35,7 @@ type Server struct {
 	prepared    *instance                // see prepareStateDirectory; nil if that has failed
 	current     atomic.Pointer[instance] // nil while stopped
 	domainNames *lru.Cache[uint32, string]
+	shareList   shareList
 
 	mutex          sync.Mutex // serializes Start and Stop
 	stopSupervisor func()     // nil while stopped
@@ -134,7 +135,7 @@ func (s *Server) Stop() {
 }
 
 func (s *Server) startInstance(ctx context.Context, mountFiles []*os.File) error {
-	started, err := newInstance(&s.config)
+	started, err := newInstance(&s.config, s.listSections())
 	if err != nil {
 		return err
 	}
@@ -145,6 +146,7 @@ func (s *Server) startInstance(ctx context.Context, mountFiles []*os.File) error
 	if err != nil {
 		s.stopInstance()
 	}
+	started.isServing.Store(err == nil)
 	return err
 }
 

@@ -234,11 +234,11 @@ func TestHealthFailsIfShareCannotBeOpened(t *testing.T) {
 	require.NoError(t, server.CheckHealth(t.Context()), "a private root directory is healthy")
 
 	// Each connection's process reads the configuration again.
-	broken := strings.Replace(string(formatSambaConfig(&server.config)), "glusterfs_fuse", "removed_module", 1)
+	broken := strings.Replace(string(formatSambaConfig(&server.config, server.listSections())), "glusterfs_fuse", "removed_module", 1)
 	path, later := server.current.Load().sandbox.getHostPath(configPath), time.Now().Add(time.Hour)
 	require.NoError(t, os.WriteFile(path, []byte(broken), 0o644))
 	require.NoError(t, os.Chtimes(path, later, later))
-	require.ErrorContains(t, server.CheckHealth(t.Context()), `open the share "projects"`)
+	require.ErrorContains(t, server.CheckHealth(t.Context()), `open the share "leasefs-health$"`)
 }
 
 func TestHealthAccountCannotWrite(t *testing.T) {

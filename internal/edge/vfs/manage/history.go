@@ -22,6 +22,7 @@ import (
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/vfs/names"
 	"leasefs/internal/edge/vfs/runner"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 const limitsTimeout = 10 * time.Second
@@ -37,16 +38,17 @@ type History struct {
 	tree           *tree.Tree
 	runner         *runner.Runner
 	nameOperations *names.Operations
+	shares         *shares.Table
 }
 
 // NewHistory returns a History with its collaborators.
 func NewHistory(
 	config *host.Config, catalog *catalog.Catalog, log *oplog.Log, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions,
-	tree *tree.Tree, runner *runner.Runner, nameOperations *names.Operations,
+	tree *tree.Tree, runner *runner.Runner, nameOperations *names.Operations, shares *shares.Table,
 ) *History {
 	return &History{
 		config: config, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, tree: tree, runner: runner,
-		nameOperations: nameOperations,
+		nameOperations: nameOperations, shares: shares,
 	}
 }
 
@@ -141,6 +143,14 @@ func (h *History) ListPath(id filesystem.NodeID) (path []*api.Inode) {
 		path = append(path, directory.Inode())
 	}
 	return path
+}
+
+// IsExcluded implements filesystem.History.
+func (h *History) IsExcluded(directoryID string) bool {
+	h.monitor.Lock()
+	defer h.monitor.Unlock()
+	isExcluded, _ := h.shares.FindVerdict(directoryID)
+	return isExcluded
 }
 
 // FindAppliedCopy implements filesystem.Past.

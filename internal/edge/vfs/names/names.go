@@ -32,6 +32,7 @@ import (
 	"leasefs/internal/edge/vfs/locking"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 // Operations implements filesystem.NameCalls.
@@ -55,6 +56,7 @@ type Operations struct {
 	saver      *saving.Saver
 	remover    *directory.Remover
 	opener     *files.Opener
+	shares     *shares.Table
 }
 
 // New returns an Operations with its collaborators.
@@ -62,12 +64,12 @@ func New(
 	config *host.Config, catalog *catalog.Catalog, monitor *monitor.Monitor, nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree,
 	retries *kernelcompat.Retries, listings *listing.Lister, ordering *ordering.Order, lifecycle *lifecycle.Driver,
 	appender *appender.Appender, judge *verdict.Judge, changeFeed *changefeed.Receiver, resolver *locking.Resolver, locker *locking.Locker,
-	runner *runner.Runner, saver *saving.Saver, remover *directory.Remover, opener *files.Opener,
+	runner *runner.Runner, saver *saving.Saver, remover *directory.Remover, opener *files.Opener, shares *shares.Table,
 ) *Operations {
 	return &Operations{
 		config: config, catalog: catalog, monitor: monitor, nodes: nodes, hub: hub, tree: tree, retries: retries, listings: listings,
 		ordering: ordering, lifecycle: lifecycle, appender: appender, judge: judge, changeFeed: changeFeed, resolver: resolver, locker: locker,
-		runner: runner, saver: saver, remover: remover, opener: opener,
+		runner: runner, saver: saver, remover: remover, opener: opener, shares: shares,
 	}
 }
 
@@ -139,6 +141,9 @@ func (o *Operations) Unlink(caller filesystem.Caller, parent filesystem.NodeID, 
 	return o.runner.RunChange(caller, func(op *call.Operation) error {
 		name, err := o.resolver.ResolveName(op, parent, spelling, call.IntentChange)
 		if err == nil && op.IsDeletionPending != nil && namespace.IsDirectory(o.tree.GetLiveInode(name.Key)) {
+			if err := o.shares.CheckRemoval(o.tree.GetLiveInode(name.Key)); err != nil {
+				return err
+			}
 			return o.remover.PrepareDirectoryDeletion(op, name)
 		}
 		if err == nil {
@@ -186,6 +191,9 @@ func checkRemovable(inode *api.Inode) error {
 func (o *Operations) RemoveDirectory(caller filesystem.Caller, parent filesystem.NodeID, spelling string) error {
 	return o.runner.RunChange(caller, func(op *call.Operation) error {
 		name, err := o.resolver.ResolveName(op, parent, spelling, call.IntentMake)
+		if err == nil {
+			err = o.shares.CheckRemoval(o.tree.GetLiveInode(name.Key))
+		}
 		if err != nil {
 			return err
 		}

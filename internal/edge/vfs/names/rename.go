@@ -1,6 +1,8 @@
 package names
 
 import (
+	"cmp"
+
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
@@ -22,6 +24,7 @@ import (
 	"leasefs/internal/edge/vfs/locking"
 	"leasefs/internal/edge/vfs/runner"
 	"leasefs/internal/edge/vfs/saving"
+	"leasefs/internal/edge/vfs/shares"
 	"leasefs/internal/edge/workingcopy"
 	"leasefs/internal/edge/workingcopy/records"
 )
@@ -46,6 +49,7 @@ type Renamer struct {
 	runner    *runner.Runner
 	saver     *saving.Saver
 	mover     *directory.Mover
+	shares    *shares.Table
 }
 
 // NewRenamer returns a Renamer with its collaborators.
@@ -53,12 +57,12 @@ func NewRenamer(
 	config *host.Config, log *oplog.Log, monitor *monitor.Monitor, nodes *nodes.Table, nameLocks *namelocks.Table, tree *tree.Tree,
 	edits *edits.Table, policy *apppolicy.Policy, lifecycle *lifecycle.Driver, appender *appender.Appender, markers *records.Markers,
 	flushes *records.Flushes, judge *verdict.Judge, resolver *locking.Resolver, locker *locking.Locker, runner *runner.Runner,
-	saver *saving.Saver, mover *directory.Mover,
+	saver *saving.Saver, mover *directory.Mover, shares *shares.Table,
 ) *Renamer {
 	return &Renamer{
 		config: config, log: log, monitor: monitor, nodes: nodes, nameLocks: nameLocks, tree: tree, edits: edits, policy: policy,
 		lifecycle: lifecycle, appender: appender, markers: markers, flushes: flushes, judge: judge, resolver: resolver, locker: locker,
-		runner: runner, saver: saver, mover: mover,
+		runner: runner, saver: saver, mover: mover, shares: shares,
 	}
 }
 
@@ -84,6 +88,9 @@ func (r *Renamer) Rename(
 		}
 		switch r.tree.GetLiveInode(source.Key).GetKind() {
 		case api.Kind_KIND_DIRECTORY:
+			if err := cmp.Or(r.shares.CheckRemoval(r.tree.GetLiveInode(source.Key)), r.shares.CheckRemoval(r.tree.GetLiveInode(destination.Key))); err != nil {
+				return err
+			}
 			return r.mover.MoveDirectory(op, source, destination, noReplace)
 		case api.Kind_KIND_FILE:
 			destination.Intent, destination.Source = call.IntentPlaceFile, source.Key

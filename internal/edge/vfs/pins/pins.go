@@ -26,6 +26,7 @@ import (
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 // Each file beneath a pinned directory has a record whose draft is pinned. The pair retains the drafts of
@@ -50,6 +51,7 @@ type Pinner struct {
 	hubCalls    *hubcall.Caller
 	listings    *listing.Lister
 	prefetcher  *prefetcher.Prefetcher
+	shares      *shares.Table
 
 	cachePins cachePinTable
 }
@@ -57,11 +59,11 @@ type Pinner struct {
 // New returns a Pinner with its collaborators.
 func New(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, monitor *monitor.Monitor, hubCalls *hubcall.Caller,
-	listings *listing.Lister, prefetcher *prefetcher.Prefetcher,
+	listings *listing.Lister, prefetcher *prefetcher.Prefetcher, shares *shares.Table,
 ) *Pinner {
 	return &Pinner{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, monitor: monitor, hubCalls: hubCalls, listings: listings,
-		prefetcher: prefetcher,
+		prefetcher: prefetcher, shares: shares,
 	}
 }
 
@@ -106,17 +108,21 @@ func (p *Pinner) loadCachePins() (paths map[string]string) {
 // storeCachePin blocks until the change is durable. An empty absolutePath unpins.
 func (p *Pinner) storeCachePin(directoryID, absolutePath string) error {
 	position := p.primaryTerm.Apply(replica.NewRecord(cachePinPrefix+directoryID, wrapperspb.Bytes([]byte(absolutePath))))
-	p.invalidateCachePins()
+	p.InvalidateCachePins()
 	return p.monitor.WaitDurable(position)
 }
 
-func (p *Pinner) invalidateCachePins() {
+// InvalidateCachePins starts a new walk of the pinned directories.
+func (p *Pinner) InvalidateCachePins() {
 	p.cachePins.changeCount++
 	p.monitor.FillDue().Broadcast()
 }
 
 // AddPin blocks until directory is pinned durably. It fails if the pins would exceed a limit.
 func (p *Pinner) AddPin(op *call.Operation, directory *nodes.Node) error {
+	if err := p.shares.CheckAccess(directory.ID()); err != nil {
+		return err
+	}
 	directoryID, paths := directory.Inode().GetFileId(), p.loadCachePins()
 	if _, isPinned := paths[directoryID]; !isPinned {
 		if len(paths) >= maxCachePins {
@@ -194,17 +200,23 @@ func getSubdirectoryID(entry *api.Entry) string {
 	return ""
 }
 
-// walkDirectories blocks. It visits each directory at or beneath rootIDs once, and returns their IDs.
+// walkDirectories blocks. It visits each directory at or beneath rootIDs once, and returns their IDs. It omits the shares that exclude the office.
 func (p *Pinner) walkDirectories(op *call.Operation, rootIDs []string, visit func(*directoryRead) error) ([]string, error) {
 	var queue []string
 	isQueued := map[string]bool{"": true}
 	enqueue := func(directoryID string) {
-		if !isQueued[directoryID] {
+		if !isQueued[directoryID] && !p.shares.IsExcludedRoot(directoryID) {
 			isQueued[directoryID], queue = true, append(queue, directoryID)
 		}
 	}
 	for _, rootID := range rootIDs {
-		enqueue(rootID)
+		if isQueued[rootID] {
+			continue
+		} else if isExcluded, err := p.shares.IsExcluded(rootID); err != nil {
+			return nil, err
+		} else if !isExcluded {
+			enqueue(rootID)
+		}
 	}
 	for index := 0; index < len(queue); index++ {
 		var isListed bool
@@ -389,18 +401,18 @@ func (p *Pinner) updatePinnedFile(key namespace.Key, entry *api.Entry, isCounted
 func (p *Pinner) FollowPinnedChanges(watch *api.WatchResponse) {
 	table := &p.cachePins
 	if watch.GetResetCatalog() {
-		p.invalidateCachePins()
+		p.InvalidateCachePins()
 	}
 	for _, changed := range watch.GetEntries() {
 		key := namespace.DecodeKey(changed.GetKey())
 		if directoryID, isOnPath := table.pathNames[key]; isOnPath && getSubdirectoryID(changed) != directoryID {
-			p.invalidateCachePins()
+			p.InvalidateCachePins()
 		}
 		if table.directories[key.DirectoryID] {
 			entry := p.catalog.Get(key)
 			p.prefetcher.ApplyInBatches(p.updatePinnedFile(key, entry, true))
 			if getSubdirectoryID(entry) != table.subdirectories[key] {
-				p.invalidateCachePins()
+				p.InvalidateCachePins()
 			}
 		}
 	}

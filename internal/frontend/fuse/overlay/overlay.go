@@ -94,6 +94,8 @@ func (f *FileSystem) referenceNode(candidate *node, parts ...string) filesystem.
 // Lookup implements filesystem.FileSystem.
 func (f *FileSystem) Lookup(caller filesystem.Caller, parent filesystem.NodeID, name string) (filesystem.Attributes, error) {
 	switch {
+	case isComputed(parent) && f.IsExcluded(f.getNode(parent).directoryID):
+		return filesystem.Attributes{}, filesystem.ErrPermission
 	case isComputed(parent):
 		return f.lookupInSnapshots(caller, f.getNode(parent), name)
 	case f.history != nil && strings.EqualFold(name, SnapshotsName):
@@ -146,6 +148,8 @@ func (f *FileSystem) GetAttributes(id filesystem.NodeID) (filesystem.Attributes,
 func (f *FileSystem) ReadDirectory(caller filesystem.Caller, id filesystem.NodeID) ([]filesystem.DirectoryEntry, error) {
 	if isComputed(id) && caller.IsDryRun {
 		return nil, filesystem.ErrReady
+	} else if isComputed(id) && f.IsExcluded(f.getNode(id).directoryID) {
+		return nil, filesystem.ErrPermission
 	} else if isComputed(id) {
 		return f.readSnapshots(caller, f.getNode(id))
 	}
