@@ -146,11 +146,12 @@ func (f *FileSystem) GetAttributes(id filesystem.NodeID) (filesystem.Attributes,
 
 // ReadDirectory implements filesystem.FileSystem.
 func (f *FileSystem) ReadDirectory(caller filesystem.Caller, id filesystem.NodeID) ([]filesystem.DirectoryEntry, error) {
-	if isComputed(id) && caller.IsDryRun {
+	switch {
+	case isComputed(id) && caller.IsDryRun:
 		return nil, filesystem.ErrReady
-	} else if isComputed(id) && f.IsExcluded(f.getNode(id).directoryID) {
+	case isComputed(id) && f.IsExcluded(f.getNode(id).directoryID):
 		return nil, filesystem.ErrPermission
-	} else if isComputed(id) {
+	case isComputed(id):
 		return f.readSnapshots(caller, f.getNode(id))
 	}
 	entries, err := f.FileSystem.ReadDirectory(caller, id)
