@@ -1,4 +1,4 @@
-# The last measurements of the second round
+# A collapsed peak, and the measurements around it
 
 [Benchmarks](../docs/benchmarks.md) has the figures. This entry records what went wrong in taking them, and what they leave unknown.
 
@@ -41,7 +41,7 @@ In both, saves and repeat opens are worse than at the baseline.
 
 ## Single runs disagree
 
-| Scenario, on 8 cores | Earlier commits of this round | 3cb6a61, on another machine |
+| Scenario, on 8 cores | Earlier commits | 3cb6a61, on another machine |
 |---|---|---|
 | Repeat write-opens a second; one alone | 2,850; 1.3 ms | 1,600; 5.8 ms |
 | Copying in a small file | 4.2 ms | 15 ms |
@@ -146,7 +146,7 @@ A run of 121 faults took 8 to 10 minutes, 25 to 38 minutes of CPU time and under
 ## Recorded histories at 58518ed0
 
 An independent, model-run test wrote the recorder and the checker. They ran once with a new seed, through the mount and SMB, under overlapping faults of links, pairs, disks, the hub and the object store.
-They do not cover clocks, packet loss, power loss, Windows clients or the brief's scale.
+They do not cover clocks, packet loss, power loss, Windows clients or the scale of 40 offices.
 
 No acknowledged contents were lost in 3,769 saves of shared documents, 6,553 modeled calls, 800 cases of two diverging offices, 582 saves of file sets and 1,517 directed checks.
 Besides known issues, the checker reported 12 violations:

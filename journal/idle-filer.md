@@ -19,7 +19,7 @@ of silence for a probe. And its long polls counted as calls in progress, so it p
 | No extra answer; probe every 500 ms while all calls are long polls | 1.16% | 0.54% |
 | Also long polls of 50 s instead of 15 s | 1.02% | 0.54% |
 
-A later run at a load average of 225 gave 1.14% and 0.58%. So the primary still misses the target on this machine.
+A later run at a load average of 225 gave 1.14% and 0.58%. So the primary still misses the target on the test machine.
 The figures include the local cluster's status request each second. What remains is mostly the pair's heartbeat, which
 cannot be much rarer: a silent failure already takes 2.9 s to repair at a 250 ms round trip. Not probing at all during
 long polls would save more, but would delay a recall by up to a second when a hub node falls silent.

@@ -23,7 +23,7 @@ On the virtual machine with 8 cores that all figures here come from, in a quiet 
 | An entry of an SMB listing | 1 | 0 | 0 | 0.025 to 0.05 ms, beside default Samba's 0.02 ms |
 | The first 2,000 operations of NetBench | 7,300 | about 700 | about 400 | 0.7 s, beside default Samba's 0.6 to 1.1 s |
 
-So a listing cannot reach 1.5 times default Samba's time on this machine while DOS attributes are stored.
+So a listing cannot reach 1.5 times default Samba's time on the test machine while DOS attributes are stored.
 
 The machine's speed changed by up to three times within an hour: one build made 805 write-opens a second alone, and later 324. Only builds that took turns can be compared.
 

@@ -68,6 +68,6 @@ only with its bytes, which were already sent later. Now the record is too. From 
 ## Larger saves
 
 They gained nothing. In `leasefs-bench morning-peak --offices 4 --opens 300 --duration 60s --mean-size 4MB`, 81 saves had a median of 44 ms before and
-46 ms after, and the slowest took 335 and 342 ms (one run each). The tree has files of up to 66 MB, and a large save runs at about 380 MB/s on this machine.
+46 ms after, and the slowest took 335 and 342 ms (one run each). The tree has files of up to 66 MB, and a large save runs at about 380 MB/s on the test machine.
 
 Beside a 2 GB save, a fsynced 50 kB save had a median of 38 and 34 ms before and 20 and 18 ms after, and a p99 of 76 and 85 ms before and 59 and 55 ms after.

@@ -1,6 +1,6 @@
 # Five `chmod` calls let retention delete all earlier contents of a file
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** After four saves and five changes of mode, garbage collection left five versions with the present bytes.
 

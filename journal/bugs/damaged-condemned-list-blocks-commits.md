@@ -1,6 +1,6 @@
 # A damaged list of condemned packs blocked every commit
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** While a round of garbage collection was unfinished, the hub refused all saves, and the round never finished.
 

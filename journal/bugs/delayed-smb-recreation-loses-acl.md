@@ -1,8 +1,8 @@
 # An SMB save by deletion and a late creation loses the ACL
 
-**Found by.** An independent, model-run test of the mount and of SMB, as a lead.
+**Found by.** An independent, model-run test of the mount and of SMB, as a suspicion.
 
-**How it showed.** Alice deleted a document whose ACL admitted only her, and created it again 6 s later. Bob could read it. The lead also named a failover between the two calls; in the script that case fails at 2f11672 and passes now.
+**How it showed.** Alice deleted a document whose ACL admitted only her, and created it again 6 s later. Bob could read it. The report also named a failover between the two calls; in the script that case fails at 2f11672 and passes now.
 
 **Cause.** [The earlier fix](smb-replacement-loses-acl.md) takes the deleted document from the edit session of its name, which has ended by then.
 A rename to a backup, a temporary file that is renamed into place, a mode and a creation in another office failed in the same way.

@@ -1,6 +1,6 @@
 # A disconnect between the renames of a save left the document missing
 
-**Found by.** An independent, model-run test of the SMB connector, as a lead.
+**Found by.** An independent, model-run test of the SMB connector, as a suspicion.
 
 **How it showed.** The document was missing in all offices, although a failover at that step is undone.
 

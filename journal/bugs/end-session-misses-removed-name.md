@@ -1,6 +1,6 @@
 # `end-session` failed for a save that had stalled between its renames
 
-**Found by.** A model-run review, as a lead; reproduced on a development cluster.
+**Found by.** A model-run review, as a suspicion; reproduced on a development cluster.
 
 **How it showed.** A program renamed or deleted its document and stalled before the replacement. Other offices got a sharing violation, and `end-session` answered "no such file or directory". So it did for a deleted file that was still open. If the program had created the new file but not saved it, the command succeeded and published the removal, so the document vanished in every office.
 

@@ -1,6 +1,6 @@
 # An export succeeded without a moved directory
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** An office moved a directory to a parent that the export had already listed. The export lacked it, and exited with 0.
 

@@ -1,6 +1,6 @@
 # A failover did not undo a save that had renamed its document first
 
-**Found by.** An independent, model-run test of the fixes for permissions, as a lead.
+**Found by.** An independent, model-run test of the fixes for permissions, as a suspicion.
 
 **How it showed.** A program renamed `plan.dwg` to `plan.bak` and wrote `sav1.tmp`. After a failover the document stayed missing in all offices.
 

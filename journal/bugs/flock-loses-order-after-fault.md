@@ -1,6 +1,6 @@
 # A counter under a `flock` got conflict copies after a failover or a cut
 
-**Found by.** A lead of two independent, model-run tests with random faults.
+**Found by.** A suspicion from two independent, model-run tests with random faults.
 
 **How it showed.** The next holder of the lock read the previous value, and its save made a visible copy.
 

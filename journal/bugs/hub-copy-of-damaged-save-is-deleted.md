@@ -1,6 +1,6 @@
 # A restarted filer deleted the hub's intact copy of a damaged save
 
-**Found by.** An independent, model-run test of the pair, as a lead from reading the code.
+**Found by.** An independent, model-run test of the pair, as a suspicion from reading the code.
 
 **How it showed.** A save was acknowledged in write-through mode and not yet committed. After a bit flip and a restart of the primary it was unreadable, and
 never committed.

@@ -1,6 +1,6 @@
 # `import --delete` removed the files of an unmounted file system beneath the source
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** The command emptied that directory of the share, and exited with 0.
 

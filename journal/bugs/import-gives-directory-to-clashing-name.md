@@ -1,6 +1,6 @@
 # A later import gave a directory to a clashing name
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** The source got `Data` beside the imported `data`. The next pass replaced the files of `data` with those of `Data`.
 

@@ -1,6 +1,6 @@
 # A filer exited for lack of space beside a large cache
 
-**Found by.** An independent, model-run test of the pair, as a lead from reading the code.
+**Found by.** An independent, model-run test of the pair, as a suspicion from reading the code.
 
 **How it showed.** The cache had filled the disk up to the reserve. During an outage, extended attributes used the reserve up, and the primary exited.
 

@@ -1,6 +1,6 @@
 # A mutex passed on without a file whose name looked temporary
 
-**Found by.** A lead of an independent, model-run test of the core, confirmed in the simulated cluster.
+**Found by.** A suspicion from an independent, model-run test of the core, confirmed in the simulated cluster.
 
 **How it showed.** A user who had a document open saved `result1.tmp` beside it under a `flock`. The next holder, in another office, did not find that file.
 

@@ -1,6 +1,6 @@
 # `office close` without `--force` gave up the new files of a cut-off office
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** An office was drained, lost its link and created a file. The command closed it, and said to erase its disks.
 

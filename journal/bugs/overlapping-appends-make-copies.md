@@ -1,6 +1,6 @@
 # Overlapping appends made conflict copies
 
-**Found by.** A lead from an independent, model-run test of the core.
+**Found by.** A suspicion from an independent, model-run test of the core.
 
 **How it showed.** Four programs in two offices appended to one new log with `O_CREAT` and `O_APPEND`. The log had every line, but each of 16 runs left visible copies of its earlier states.
 

@@ -1,6 +1,6 @@
 # A user who may only read a lock file blocked its writers in other offices
 
-**Found by.** A lead of an independent, model-run test of the clients. At 2f11672 a shared `flock` did not have this effect.
+**Found by.** A suspicion from an independent, model-run test of the clients. At 2f11672 a shared `flock` did not have this effect.
 
 **How it showed.** A user with read permission took a shared `flock` on `*.lock` or on an empty file, and the owner's write-opens in another office failed with `EACCES`. On a local disk the open succeeds, and only an exclusive `flock` waits.
 

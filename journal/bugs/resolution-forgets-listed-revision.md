@@ -1,6 +1,6 @@
 # After a restart, a resolution accepted a side that had changed
 
-**Found by.** A lead from an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** A user listed a conflict, a side changed, and the filer restarted. `conflicts resolve` then replaced the side that the user had not seen.
 

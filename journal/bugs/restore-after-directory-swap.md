@@ -1,6 +1,6 @@
 # `restore --at` took a file from the wrong directory after two had swapped names
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** `restore current/plan.txt --at T` reported the file as unchanged, although `restore current --at T` and the snapshot had other contents.
 

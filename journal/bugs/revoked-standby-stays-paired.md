@@ -1,6 +1,6 @@
 # A revoked standby went on receiving saves for up to 25 s
 
-**Found by.** A lead of an independent, model-run test of the operator's tools.
+**Found by.** A suspicion from an independent, model-run test of the operator's tools.
 
 **How it showed.** `status` showed it as in sync 15 s after `revoke`, although the manual says about 10 s.
 

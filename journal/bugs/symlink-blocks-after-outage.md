@@ -1,6 +1,6 @@
 # A call blocked for two minutes on a working link
 
-**Found by.** A lead of an independent, model-run test that checked clients' records against the promises. It showed only in a batch of 200 sequences.
+**Found by.** A suspicion from an independent, model-run test that checked clients' records against the promises. It showed only in a batch of 200 sequences.
 
 **How it showed.** During a long outage a user edited `x.db`, moved it into a new `p.gdb`, and created and deleted `p.gdb/x.db`. After the link had returned, a symlink under that name waited for 103 s.
 
