@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md has a runbook for each.
+# Prometheus alert rules. docs/runbooks.md has a runbook for each.
 groups:
   - name: leasefs
     rules:

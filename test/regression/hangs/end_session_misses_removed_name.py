@@ -1,4 +1,4 @@
-"""`end-session` frees a name in every office, also if Alice's program has removed its file (docs/operations.md).
+"""`end-session` frees a name in every office, also if Alice's program has removed its file (docs/runbooks.md).
 
 A save that has stalled before its replacement stays as it is, so Bob starts an empty file. If it resumes after his edit, both versions are visible.
 With --control the program has only opened the document.
