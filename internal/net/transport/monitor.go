@@ -261,6 +261,7 @@ func (m *monitor) replaceActive(subchannel *subchannel, cause error) {
 func (m *monitor) setActive(subchannel *subchannel, cause error) (previous *subchannel) {
 	if previous = m.active; subchannel != nil && m.getSites() != nil {
 		m.dials.addressIndex = 0
+		m.checkRoute(subchannel)
 	}
 	if previous != nil && cause != nil && m.getSites() != nil {
 		m.noteFailure(previous.address)

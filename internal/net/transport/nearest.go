@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"leasefs/internal/core/channel"
 )
 
 const (
@@ -27,6 +29,7 @@ const (
 
 type site struct {
 	node, region string
+	roundTrip    time.Duration
 	distance     time.Duration // of the region, beyond the nearest one; 0 within distanceTolerance
 }
 
@@ -35,8 +38,8 @@ type siteMap map[string]site
 
 // moveState is a monitor's progress toward the nearest region.
 type moveState struct {
-	isSpareChosen     bool // since the first survey and the last move
-	isSurveying       bool
+	isSpareChosen     bool          // since the first survey and the last move
+	routeSignal       chan struct{} // restarts the surveys; nil without them
 	delay             time.Duration
 	dialTime, endTime time.Duration // of the last attempt, and of the last move
 	dialCount         int
@@ -75,11 +78,19 @@ func (m *monitor) noteFailure(address string) {
 	m.loss.times[address], m.moves.dialTime, m.moves.delay = now, now, max(m.moves.delay, minMoveDelay)
 }
 
+// checkRoute repeats the surveys if a new connection shows that the office's route has changed, as to a backup line.
+func (m *monitor) checkRoute(connected *subchannel) {
+	if site, isFound := m.getSites()[connected.address]; isFound &&
+		max(connected.roundTrip, site.roundTrip) > 2*min(connected.roundTrip, site.roundTrip)+2*distanceTolerance {
+		channel.Notify(m.moves.routeSignal)
+	}
+}
+
 // approachNearestRegion needs an active subchannel.
 func (m *monitor) approachNearestRegion(now time.Duration) {
-	if m.options.KeepSpare && m.options.Path != nil && m.active.region != "" && !m.moves.isSurveying {
-		m.moves.isSurveying = true
-		m.tasks.Go(m.runSurveys)
+	if m.options.KeepSpare && m.options.Path != nil && m.active.region != "" && m.moves.routeSignal == nil {
+		m.moves.routeSignal = make(chan struct{}, 1)
+		m.tasks.Go(func() { m.runSurveys(m.moves.routeSignal) })
 	}
 	sites := m.getSites()
 	if sites != nil && !m.moves.isSpareChosen { // it should be in the second nearest region
@@ -112,19 +123,12 @@ func (m *monitor) finishMove(nearer *subchannel, now time.Duration) {
 	m.moves.endTime, m.moves.dialCount, m.moves.isSpareChosen = now, 0, false
 	previous := m.setActive(nearer, nil)
 	m.tasks.Go(func() {
-		m.sleep(moveGracePeriod)
+		select {
+		case <-time.After(moveGracePeriod):
+		case <-m.ctx.Done():
+		}
 		previous.close()
 	})
-}
-
-// sleep returns false once the Conn is closed.
-func (c *Conn) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
 }
 
 type surveyedNode struct {
@@ -133,10 +137,17 @@ type surveyedNode struct {
 }
 
 // runSurveys publishes nothing after the first survey, whose samples the start of the process inflates.
-func (c *Conn) runSurveys() {
+func (c *Conn) runSurveys(routeSignal <-chan struct{}) {
 	nodes := map[string]surveyedNode{}
 	c.surveyNodes(nodes)
-	for interval := minSurveyInterval; c.sleep(interval); interval = min(2*interval, maxSurveyInterval) {
+	for interval := minSurveyInterval; ; interval = min(2*interval, maxSurveyInterval) {
+		select {
+		case <-time.After(interval):
+		case <-routeSignal:
+			interval = minSurveyInterval
+		case <-c.ctx.Done():
+			return
+		}
 		c.surveyNodes(nodes)
 		c.options.Path.sites.Store(new(computeSites(nodes)))
 		c.options.Path.losses.publish("")
@@ -176,6 +187,7 @@ func computeSites(nodes map[string]surveyedNode) siteMap {
 		if distance := regionRoundTrips[node.region] - minRoundTrip; distance > distanceTolerance {
 			node.distance = distance
 		}
+		node.roundTrip = slices.Min(node.roundTrips)
 		sites[address] = node.site
 	}
 	return sites

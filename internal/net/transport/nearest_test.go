@@ -49,5 +49,17 @@ func TestConnectionsUseTheNearestRegionThatWorks(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Subset(t, []string{near[0].address, near[1].address}, listAddresses())
+
+		time.Sleep(time.Hour)
+		for _, hub := range near {
+			hub.server.Close()
+			d.startRegionalHub(hub.address, "a", 300*time.Millisecond)
+		}
+		middle.server.Close()
+		far.server.Close()
+		d.startRegionalHub(middle.address, "b", 300*time.Millisecond)
+		d.startRegionalHub(far.address, "c", 20*time.Millisecond)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{far.address, far.address}, listAddresses(), "the routes have changed")
 	})
 }
