@@ -2729,7 +2729,7 @@ type WaitRecallsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Wait           int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	FollowsFailure bool                   `protobuf:"varint,3,opt,name=follows_failure,json=followsFailure,proto3" json:"follows_failure,omitempty"` // the response to the previous poll was lost, so every outstanding recall is due again
+	FollowsFailure bool                   `protobuf:"varint,3,opt,name=follows_failure,json=followsFailure,proto3" json:"follows_failure,omitempty"` // the response to the previous poll was lost, so every outstanding recall is due again, and earlier polls end
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

@@ -135,5 +135,8 @@ func Release(table Table, key namespace.Key, holder Holder, fence uint64, keepNa
 // MaxAwaitedCommits bounds api.LeaseRelease.After.
 const MaxAwaitedCommits = 8
 
+// RecallPollCount polls of an office are outstanding for each shard, so that one waits at the hub while the other's response travels.
+const RecallPollCount = 2
+
 // MaxExclusions limits the names that a directory lease leaves out when it is granted.
 const MaxExclusions = 10000

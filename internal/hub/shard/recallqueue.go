@@ -92,6 +92,26 @@ func (r *recallTable) observeChangesLocked(heads []*api.Entry) {
 	}
 }
 
+// addPoll also removes the polls that belong to a dead connection, each of which would delay a recall by recallInterval.
+// The node that such a poll has entered still forwards it to each new leader.
+func (q *recallQueue) addPoll(c *call, followsFailure bool) {
+	index := len(q.polls)
+	for index > 0 && q.polls[index-1].waitStart > c.waitStart {
+		index--
+	}
+	q.polls = slices.Insert(q.polls, index, c)
+	deadCount := max(len(q.polls)-lease.RecallPollCount, 0)
+	if followsFailure {
+		deadCount = max(deadCount, index)
+		for _, name := range q.recalls {
+			name.recallTime = 0
+		}
+	}
+	if q.polls = slices.Delete(q.polls, 0, deadCount); deadCount > 0 {
+		q.changed.Broadcast()
+	}
+}
+
 // waitRecalls serves the newest poll first, because an older one may belong to a dead connection.
 func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*api.WaitRecallsResponse, *api.HubError) {
 	c.mutex.Lock()
@@ -101,19 +121,14 @@ func (r *recallTable) waitRecalls(c *call, request *api.WaitRecallsRequest) (*ap
 		return nil, c.confirmErrorLocked(err)
 	}
 	queue := r.getQueueLocked(session)
-	if request.FollowsFailure {
-		for _, name := range queue.recalls {
-			name.recallTime = 0
-		}
-	}
-	queue.polls = append(queue.polls, c)
+	queue.addPoll(c, request.FollowsFailure)
 	defer func() {
 		queue.polls = slices.DeleteFunc(queue.polls, func(poll *call) bool { return poll == c })
 		queue.changed.Broadcast()
 	}()
 	for waitEnd := c.computeWaitEnd(request.Wait); ; {
 		now, wakeTime := c.Scheduler.Now(), waitEnd
-		if current, err := r.sessions.getSessionLocked(c); current != session {
+		if current, err := r.sessions.getSessionLocked(c); current != session || !slices.Contains(queue.polls, c) {
 			return &api.WaitRecallsResponse{}, err
 		}
 		if queue.polls[len(queue.polls)-1] == c && len(queue.recalls)+len(queue.awaitedContents)+len(queue.uneditedKeys)+len(queue.idleLeases) > 0 {

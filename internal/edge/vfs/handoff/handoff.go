@@ -34,8 +34,6 @@ import (
 )
 
 const (
-	// recallPollCount polls are outstanding, so that one waits at the hub while the other's response travels.
-	recallPollCount = 2
 	maxSaveSteps    = 64
 	// progressInterval is how soon the waiting office hears of uploaded chunks.
 	progressInterval = 20 * time.Millisecond
@@ -95,7 +93,7 @@ func getRecallPolls(s *hubsession.Shard) *recallPolls {
 func (s *Server) RestartRecallPolls(shard *hubsession.Shard) {
 	getRecallPolls(shard).recallPollSerial++
 	serial := getRecallPolls(shard).recallPollSerial
-	for range recallPollCount {
+	for range lease.RecallPollCount {
 		s.monitor.Spawn(func() {
 			for hasFailed := false; !s.monitor.IsClosed() && serial == getRecallPolls(shard).recallPollSerial && shard.IsOpen() && shard.IsConnected(); {
 				followsFailure := hasFailed

@@ -12,6 +12,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/identifier"
+	"leasefs/internal/core/lease"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/net/pki"
@@ -195,7 +196,7 @@ func (o *grantOffice) startBackgroundTasks(ctx context.Context) {
 		shard := &o.shards[index]
 		heartbeat.Shards = append(heartbeat.Shards, &api.ShardHeartbeat{Shard: index, Generation: shard.session.Generation})
 		o.startLoop(ctx, releaseInterval, func() error { return o.releaseQueued(ctx, shard) })
-		for range 2 {
+		for range lease.RecallPollCount {
 			o.startLoop(ctx, 0, func() error { return o.pollRecalls(ctx, index) })
 		}
 	}
