@@ -25,17 +25,16 @@ func TestWriteOpenOfADocumentWaitsUntilItsEditSessionIsDurable(t *testing.T) {
 // timedPair takes a second for a confirmation and for an fsync. Only a confirmation vouches for the term.
 type timedPair struct {
 	*office
-	syncEndTime time.Duration // 0 while none has started
+	syncEndTimes map[uint64]time.Duration // by position, so that a renewal's fsync does not affect the open's
 }
 
-func (p *timedPair) StartSync(uint64) {
-	p.syncEndTime = cmp.Or(p.syncEndTime, p.testCluster.world.Now()+time.Second)
+func (p *timedPair) StartSync(position uint64) {
+	p.syncEndTimes[position] = cmp.Or(p.syncEndTimes[position], p.testCluster.world.Now()+time.Second)
 }
 
 func (p *timedPair) WaitDurable(position uint64) error {
 	p.StartSync(position)
-	p.testCluster.world.Sleep(max(p.syncEndTime-p.testCluster.world.Now(), 0))
-	p.syncEndTime = 0
+	p.testCluster.world.Sleep(max(p.syncEndTimes[position]-p.testCluster.world.Now(), 0))
 	return nil
 }
 
@@ -49,7 +48,7 @@ func (*timedPair) IsTermConfirmed(replica.ClockReading, time.Duration) bool { re
 func TestWriteOpenOverlapsItsFsyncAndItsConfirmation(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
-		f.leeds.restartWith(&timedPair{office: f.leeds})
+		f.leeds.restartWith(&timedPair{office: f.leeds, syncEndTimes: map[uint64]time.Duration{}})
 		editor := f.leeds.as(1)
 		editor.write("plan.dwg", "base")
 		f.waitUntilConverged()
