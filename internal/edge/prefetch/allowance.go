@@ -2,50 +2,65 @@ package prefetch
 
 import "leasefs/internal/core/namespace"
 
+// While users work, the guessed bytes that nobody has read stay within initialAllowanceBytes, 1/missDivisor of the bytes that
+// were read without a guess, and hitFactor times the guessed bytes that were read. See journal/projects.md.
 const (
-	// While users work, the fetched bytes that nobody has opened stay within initialAllowanceBytes and 1/allowanceDivisor of those read.
 	initialAllowanceBytes = 4 << 20
-	allowanceDivisor      = 6
-	maxAllowanceKeyCount  = 1 << 16
+	missDivisor           = 12
+	hitFactor             = 2
+	// One file may overdraw the allowance by what reads have earned, up to maxOverdraftBytes. Otherwise small files
+	// would take all of it, although users wait longest for the large ones.
+	maxOverdraftBytes    = 64 << 20
+	maxAllowanceKeyCount = 1 << 16
 )
 
-// Allowance limits wrong guesses. A right one refunds its bytes, so the better the plan predicts, the more of it is fetched.
+// Allowance limits wrong guesses. A plan of which one byte in 1+hitFactor is read is not limited.
 // The zero value is that of an office that has opened nothing.
 type Allowance struct {
-	balanceBytes  int64
-	unopenedBytes map[namespace.Key]uint64 // that were fetched
-	unreadBytes   map[namespace.Key]uint64 // of the opened files
+	balanceBytes, earnedBytes int64
+	guessedBytes              map[namespace.Key]uint64 // that are charged and not yet read
+	unreadBytes               map[namespace.Key]uint64 // of the opened files
 }
 
-// GetAvailableBytes returns how much may be fetched.
-func (a *Allowance) GetAvailableBytes() uint64 {
-	return uint64(max(initialAllowanceBytes+a.balanceBytes, 0))
+// CanAfford reports whether a file of size bytes may be guessed.
+func (a *Allowance) CanAfford(size uint64) bool {
+	availableBytes := initialAllowanceBytes + a.balanceBytes
+	return availableBytes > 0 && size <= uint64(availableBytes+min(a.earnedBytes, maxOverdraftBytes))
 }
 
-// NoteFetch charges fetchedBytes of the file at key.
-func (a *Allowance) NoteFetch(key namespace.Key, fetchedBytes uint64) {
-	if fetchedBytes > 0 {
-		a.makeRoom()
-		a.unopenedBytes[key] += fetchedBytes
-		a.balanceBytes -= int64(fetchedBytes)
+// StartGuess charges size bytes of the file at key. Its reads count from now on, because they may overtake the fetch.
+func (a *Allowance) StartGuess(key namespace.Key, size uint64) {
+	a.makeRoom()
+	a.guessedBytes[key] += size
+	a.balanceBytes -= int64(size)
+}
+
+// Refund returns up to byteCount charged bytes of the file at key, such as those that its guess found cached, and reports how many.
+func (a *Allowance) Refund(key namespace.Key, byteCount uint64) (refundedBytes uint64) {
+	if refundedBytes = min(byteCount, a.guessedBytes[key]); refundedBytes == a.guessedBytes[key] {
+		delete(a.guessedBytes, key)
+	} else {
+		a.guessedBytes[key] -= refundedBytes
 	}
+	a.balanceBytes += int64(refundedBytes)
+	return refundedBytes
 }
 
 // NoteOpen follows an open of the file at key, which has size bytes from another office.
 func (a *Allowance) NoteOpen(key namespace.Key, size uint64) {
 	a.makeRoom()
-	a.balanceBytes += int64(a.unopenedBytes[key])
 	if _, isOpened := a.unreadBytes[key]; !isOpened {
 		a.unreadBytes[key] = size
 	}
-	delete(a.unopenedBytes, key)
 }
 
 // NoteRead follows a read of byteCount bytes. Those of a file count once.
 func (a *Allowance) NoteRead(key namespace.Key, byteCount uint64) {
 	if byteCount = min(byteCount, a.unreadBytes[key]); byteCount > 0 {
 		a.unreadBytes[key] -= byteCount
-		a.balanceBytes += int64(byteCount / allowanceDivisor)
+		hitBytes := a.Refund(key, byteCount)
+		earnedBytes := int64(hitFactor*hitBytes + (byteCount-hitBytes)/missDivisor)
+		a.balanceBytes, a.earnedBytes = a.balanceBytes+earnedBytes, a.earnedBytes+earnedBytes
 	}
 }
 
@@ -53,7 +68,7 @@ func (a *Allowance) NoteRead(key namespace.Key, byteCount uint64) {
 func (a *Allowance) IsPartlyRead(key namespace.Key) bool { return a.unreadBytes[key] > 0 }
 
 func (a *Allowance) makeRoom() {
-	if a.unreadBytes == nil || len(a.unreadBytes)+len(a.unopenedBytes) >= maxAllowanceKeyCount {
-		a.unopenedBytes, a.unreadBytes = map[namespace.Key]uint64{}, map[namespace.Key]uint64{}
+	if a.unreadBytes == nil || len(a.unreadBytes)+len(a.guessedBytes) >= maxAllowanceKeyCount {
+		a.guessedBytes, a.unreadBytes = map[namespace.Key]uint64{}, map[namespace.Key]uint64{}
 	}
 }

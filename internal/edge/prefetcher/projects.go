@@ -184,7 +184,8 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 		if !p.waitForSweepTurn(file.IsLikely(), nextPlanTime) {
 			return nextPlanTime
 		}
-		if p.areUsersWorking() && (table.allowance.IsPartlyRead(file.Key) || table.budget.PendingBytes+file.Size > table.allowance.GetAvailableBytes()) {
+		isCharged := p.areUsersWorking()
+		if isCharged && (table.allowance.IsPartlyRead(file.Key) || !table.allowance.CanAfford(file.Size)) {
 			table.isIncomplete = true
 			continue
 		}
@@ -195,7 +196,7 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 		if p.hubCalls.PreloadName(file.Key) != nil {
 			return nextPlanTime
 		}
-		p.fetchWhenLinkIsIdle(p.catalog.Get(file.Key))
+		p.fetchWhenLinkIsIdle(p.catalog.Get(file.Key), isCharged)
 	}
 	for batch := range slices.Chunk(unlistedIDs, ListingLookahead) {
 		if !p.waitForSweepTurn(false, nextPlanTime) || p.listings.LoadDirectories(batch) != nil {
@@ -258,8 +259,8 @@ func (p *Prefetcher) isFetched(contentID string) bool {
 	return table.fetchedIDs[contentID]
 }
 
-// fetchWhenLinkIsIdle starts to fetch the bytes of entry, if the budget allows it.
-func (p *Prefetcher) fetchWhenLinkIsIdle(entry *api.Entry) {
+// fetchWhenLinkIsIdle starts to fetch the bytes of entry, if the budget allows it. With isCharged, the allowance pays for them.
+func (p *Prefetcher) fetchWhenLinkIsIdle(entry *api.Entry, isCharged bool) {
 	table, root, contentID := &p.projects, entry.GetInode().GetContent(), entry.GetInode().GetContentId()
 	if root.GetSize() == 0 || p.isFetched(contentID) {
 		return
@@ -270,20 +271,23 @@ func (p *Prefetcher) fetchWhenLinkIsIdle(entry *api.Entry) {
 	}
 	table.fetchedIDs[contentID] = contentID != ""
 	table.pendingCount++
+	if isCharged {
+		table.allowance.StartGuess(namespace.DecodeKey(entry.GetKey()), root.GetSize())
+	}
 	fetch := p.config.Content.Prefetch(root, content.UrgencyIdle)
-	p.monitor.Spawn(func() { p.awaitIdleFetch(fetch, entry) })
+	p.monitor.Spawn(func() { p.awaitIdleFetch(fetch, entry, isCharged) })
 }
 
 // awaitIdleFetch blocks until fetch has ended, and returns its bytes to the budget.
-func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, entry *api.Entry) {
+func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, entry *api.Entry, isCharged bool) {
 	table, root, contentID := &p.projects, entry.GetInode().GetContent(), entry.GetInode().GetContentId()
 	var fetchedBytes uint64
 	if p.monitor.RunUnlocked(func() (err error) { fetchedBytes, err = fetch.Wait(); return err }) != nil {
 		delete(table.fetchedIDs, contentID)
 		table.isIncomplete = true
 	}
-	if p.areUsersWorking() {
-		table.allowance.NoteFetch(namespace.DecodeKey(entry.GetKey()), fetchedBytes)
+	if isCharged {
+		table.allowance.Refund(namespace.DecodeKey(entry.GetKey()), root.GetSize()-min(fetchedBytes, root.GetSize()))
 	}
 	if p.refreshBudget().FinishFetch(root.GetSize(), fetchedBytes, p.monitor.ReadWallTime()) && !p.monitor.IsClosed() {
 		p.primaryTerm.Apply(replica.NewRecord(refillTimeKey, wrapperspb.Int64(table.budget.RefillTime)))
@@ -310,7 +314,7 @@ func (p *Prefetcher) PrefetchChanges(changes []catalog.Change) {
 		}
 	}
 	for _, entry := range p.selectPrefetchable(entries) {
-		p.fetchWhenLinkIsIdle(entry)
+		p.fetchWhenLinkIsIdle(entry, false)
 	}
 }
 
