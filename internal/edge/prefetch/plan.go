@@ -21,6 +21,7 @@ type File struct {
 	Key        namespace.Key
 	ContentID  string
 	Size       uint64
+	modifyTime int64
 	likelihood float64 // expected opens
 }
 
@@ -34,35 +35,50 @@ type Plan struct {
 	DirectoryIDs map[string]bool
 }
 
-// Lister returns the subdirectories of a directory, and those of its files that are worth fetching.
-type Lister func(directoryID string) []*api.Entry
+// Listing is what a plan needs of a directory's entries. It is immutable.
+type Listing struct {
+	files           []File
+	subdirectoryIDs []string
+}
+
+// NewListing takes the subdirectories of a directory, and those of its files that are worth fetching.
+func NewListing(entries []*api.Entry) (listing Listing) {
+	for _, entry := range entries {
+		if inode := entry.GetInode(); namespace.IsDirectory(inode) {
+			listing.subdirectoryIDs = append(listing.subdirectoryIDs, inode.GetFileId())
+		} else {
+			listing.files = append(listing.files, File{
+				Key: namespace.DecodeKey(entry.GetKey()), ContentID: inode.GetContentId(), Size: inode.GetContent().GetSize(), modifyTime: inode.GetModifyTime(),
+			})
+		}
+	}
+	return listing
+}
 
 // ComputePlan returns the most likely files that fit in budgetBytes.
 //
 // A directory's opens predict as many opens of its files. The opens that are predicted for an unused
 // subdirectory are divided among its entries, level by level, until they are below minLikelihood.
 // So the rest of a project is fetched, and an archive or the other projects beside it are not.
-func (s Snapshot) ComputePlan(list Lister, budgetBytes uint64, wallTime int64) Plan {
+func (s Snapshot) ComputePlan(list func(directoryID string) Listing, budgetBytes uint64, wallTime int64) Plan {
 	plan := Plan{DirectoryIDs: map[string]bool{}}
 	queue, subtreeWeights := s.sumSubtrees(wallTime)
 	isInferred := map[string]bool{} // a stale catalog may have a cycle
 	for index, entryCount := 0, 0; index < len(queue) && entryCount < maxPlanEntryCount; index++ {
 		directory := queue[index]
-		entries := list(directory.id)
-		entryCount += len(entries) + 1
-		var files []*api.Entry
+		listing := list(directory.id)
+		childCount := len(listing.files) + len(listing.subdirectoryIDs)
+		entryCount += childCount + 1
 		var unusedIDs []string
 		var usedWeights []float64
-		for _, entry := range entries {
-			if id := entry.GetInode().GetFileId(); !namespace.IsDirectory(entry.GetInode()) {
-				files = append(files, entry)
-			} else if weight := subtreeWeights[id]; weight > 0 {
+		for _, id := range listing.subdirectoryIDs {
+			if weight := subtreeWeights[id]; weight > 0 {
 				usedWeights = append(usedWeights, weight)
 			} else if !isInferred[id] {
 				unusedIDs = append(unusedIDs, id)
 			}
 		}
-		inheritedShare := directory.weight / float64(max(len(entries), 1))
+		inheritedShare := directory.weight / float64(max(childCount, 1))
 		if weight := inheritedShare + estimateUnusedWeight(usedWeights, len(unusedIDs)); weight >= minLikelihood {
 			for _, id := range unusedIDs {
 				isInferred[id], queue = true, append(queue, weightedDirectory{id, weight})
@@ -70,7 +86,7 @@ func (s Snapshot) ComputePlan(list Lister, budgetBytes uint64, wallTime int64) P
 		}
 		if weight := computeWeight(s[directory.id], wallTime); weight >= minLikelihood || inheritedShare >= minLikelihood {
 			plan.DirectoryIDs[directory.id] = true
-			plan.addFiles(files, weight+inheritedShare*float64(len(files)), wallTime)
+			plan.addFiles(listing.files, weight+inheritedShare*float64(len(listing.files)), wallTime)
 		}
 	}
 	plan.selectFiles(budgetBytes)
@@ -107,15 +123,15 @@ func (s Snapshot) sumSubtrees(wallTime int64) (directories []weightedDirectory, 
 }
 
 // addFiles divides weight among the files of one directory. One that has just been changed gets four shares.
-func (p *Plan) addFiles(files []*api.Entry, weight float64, wallTime int64) {
-	countShares := func(entry *api.Entry) float64 { return 1 + 3*computeDecay(entry.GetInode().GetModifyTime(), wallTime) }
+func (p *Plan) addFiles(files []File, weight float64, wallTime int64) {
+	countShares := func(file File) float64 { return 1 + 3*computeDecay(file.modifyTime, wallTime) }
 	shareSum := 0.0
-	for _, entry := range files {
-		shareSum += countShares(entry)
+	for _, file := range files {
+		shareSum += countShares(file)
 	}
-	for _, entry := range files {
-		if likelihood, inode := weight*countShares(entry)/shareSum, entry.GetInode(); likelihood >= minLikelihood {
-			p.Files = append(p.Files, File{namespace.DecodeKey(entry.GetKey()), inode.GetContentId(), inode.GetContent().GetSize(), likelihood})
+	for _, file := range files {
+		if file.likelihood = weight * countShares(file) / shareSum; file.likelihood >= minLikelihood {
+			p.Files = append(p.Files, file)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (o *testOffice) openAfter(delay time.Duration, uid uint32, filePath string)
 }
 
 func (o *testOffice) computePlan(budgetBytes uint64) Plan {
-	return o.Snapshot().ComputePlan(func(directoryID string) []*api.Entry { return o.entries[directoryID] }, budgetBytes, int64(o.now))
+	return o.Snapshot().ComputePlan(func(directoryID string) Listing { return NewListing(o.entries[directoryID]) }, budgetBytes, int64(o.now))
 }
 
 func (o *testOffice) countFilesByProject() map[string]int {

@@ -52,6 +52,7 @@ type projectTable struct {
 	interests    *prefetch.Interests
 	budget       prefetch.Budget
 	allowance    prefetch.Allowance
+	listings     listingCache
 	directoryIDs map[string]bool   // of the last plan
 	due          monitor.Condition // broadcast when interests change, the plan is outdated or a fetch ends
 	isOutdated   bool
@@ -146,8 +147,10 @@ func (p *Prefetcher) runProjectSweeps() {
 		if !table.isOutdated {
 			delay += sweepRetryInterval
 		}
-		switch {
-		case !table.isOutdated && !table.isIncomplete:
+		switch isComplete, lifetime := !table.isOutdated && !table.isIncomplete, table.listings.expire(p.monitor.Now()); {
+		case isComplete && lifetime > 0:
+			table.due.WaitTimeout(lifetime)
+		case isComplete:
 			table.due.Wait()
 		case delay > 0:
 			table.due.WaitTimeout(delay)
@@ -164,13 +167,15 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 	snapshot, planBytes, wallTime := table.interests.Snapshot(), p.refreshBudget().GetPlanBytes(), p.monitor.ReadWallTime()
 	var plan prefetch.Plan
 	var unlistedIDs []string
+	listings := table.listings.refresh(startTime)
 	if planBytes == 0 || p.monitor.RunUnlocked(func() error {
-		plan = snapshot.ComputePlan(func(directoryID string) []*api.Entry {
-			if !p.catalog.IsListed(directoryID) {
+		plan = snapshot.ComputePlan(func(directoryID string) prefetch.Listing {
+			if _, isCached := listings[directoryID]; !isCached && p.catalog.IsListed(directoryID) {
+				listings[directoryID] = prefetch.NewListing(p.listPrefetchable(directoryID))
+			} else if !isCached {
 				unlistedIDs = append(unlistedIDs, directoryID)
-				return nil
 			}
-			return p.listPrefetchable(directoryID)
+			return listings[directoryID]
 		}, planBytes, wallTime)
 		return nil
 	}) != nil {
@@ -305,6 +310,7 @@ func (p *Prefetcher) PrefetchChanges(changes []catalog.Change) {
 		if inode == nil || inode.GetAuthor().GetOffice() == p.config.Office || !p.isProjectDirectory(directoryID) {
 			continue
 		}
+		p.projects.listings.invalidate(directoryID)
 		if isExcluded, isKnown := p.shares.FindVerdict(directoryID); isExcluded && isKnown {
 			continue
 		} else if !isKnown || namespace.IsDirectory(inode) || !p.projects.interests.IsUsed(directoryID, p.monitor.ReadWallTime()) {
