@@ -3,12 +3,8 @@
 A backup is an ordinary file, and stays readable. With --control that directory is public, and Bob must read both.
 """
 
-import os
-
-from harness.checks import IS_CONTROL, require_condition
 from harness.cluster import run_scenario
-from harness.files import read_file
-from harness.processes import ALICE_UID, BOB_UID, run_shell, try_call_as
+from harness.movedoriginals import check_copies
 
 MOVES = {
     "opened": "chmod 700 .; mkdir -m {mode} ../vault; mv pay.txt ../vault; sleep 2; chmod 755 .",
@@ -16,26 +12,4 @@ MOVES = {
     "both_renamed": "sleep 2; mv pay.txt pay2.txt; mv pay.txt.bak pay2.txt.bak; sleep 2; mkdir -m {mode} work; mv pay2.txt work",
 }
 
-
-def check_copies(cluster):
-    root, violations = cluster.get_mount(0), []
-    for case, script in MOVES.items():
-        run_shell(f"mkdir {case}; echo secret > {case}/pay.txt", root, ALICE_UID)
-        cluster.wait_committed()
-        descriptor = os.open(root / case / "pay.txt", os.O_WRONLY | os.O_APPEND)
-        cluster.run_program("end-session", root / case / "pay.txt", check=True)
-        os.write(descriptor, b"more\n")
-        os.close(descriptor)
-        cluster.wait_committed()
-        run_shell("sed -i.bak s/$/s/ pay.txt; " + script.format(mode=755 if IS_CONTROL else 700), root / case, ALICE_UID)
-        cluster.wait_committed()
-        paths = list(cluster.get_mount(1).glob(f"{case}/pay*"))
-        require_condition(len(paths) == 2, f"{case} has {paths}, expected a copy and a backup")
-        for path in paths:
-            readers = [uid for uid in (ALICE_UID, BOB_UID) if isinstance(try_call_as(uid, read_file, path), bytes)]
-            if readers != ([ALICE_UID, BOB_UID] if IS_CONTROL or path.suffix == ".bak" else [ALICE_UID]):
-                violations.append(f"{path} has the readers {readers}")
-    return violations
-
-
-run_scenario(check_copies, "--shards", "4")
+run_scenario(lambda cluster: check_copies(cluster, MOVES), "--shards", "4")

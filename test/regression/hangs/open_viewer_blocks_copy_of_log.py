@@ -3,32 +3,7 @@
 The copy reads and closes the current database, and then reads the current log. With --control the viewer has closed its handle.
 """
 
-import time
-
-from harness.checks import IS_CONTROL, capture_status
 from harness.cluster import run_scenario
-from harness.databases import UPDATE_ALL_ROWS, create_database, execute_statement, open_database
-from harness.files import read_file
-from harness.processes import Program, call_as
-from harness.smb2client import ACCESS_READ
+from harness.viewercopy import check_copy
 
-
-def check_copy(cluster):
-    path, writer = cluster.get_path(0, "parts.db"), Program(0)
-    call_as(0, create_database, path)
-    cluster.wait_committed()
-    alice = cluster.connect_user(1, "alice")
-    viewer = alice.open_file("parts.db", ACCESS_READ)
-    viewer.read(0, 4096)
-    writer.call(open_database, path)
-    for statement in (UPDATE_ALL_ROWS, "pragma wal_checkpoint", UPDATE_ALL_ROWS):
-        writer.call(execute_statement, statement)
-    cluster.wait_committed()
-    if IS_CONTROL:
-        viewer.close()
-    time.sleep(2)
-    results = {name: capture_status(alice.read_file, name) for name in ("parts.db", "parts.db-wal")}
-    return [f"{name}: {result[:30]}" for name, result in results.items() if result != read_file(cluster.get_path(1, name))]
-
-
-run_scenario(check_copy, "--smb")
+run_scenario(lambda cluster: check_copy(cluster, ["parts.db", "parts.db-wal"]), "--smb")

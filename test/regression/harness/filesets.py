@@ -10,6 +10,10 @@ FILE_SETS = {
 }
 
 
+def join_paths(directory, names):
+    return [f"{directory}/{name}" for name in names]
+
+
 def load_members(paths):
     for path in paths:
         read_file(path)

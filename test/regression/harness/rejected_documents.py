@@ -5,8 +5,8 @@ import time
 
 from harness.checks import IS_CONTROL, require_condition, wait_until
 from harness.files import save_through_descriptor, write_file
-from harness.processes import ALICE_UID, BOB_UID, Program, run_shell
-from harness.project import run_and_commit
+from harness.processes import ALICE_UID, BOB_UID, Program, format_result, run_shell
+from harness.project import find_copy, run_and_commit
 
 
 def open_and_cut_link(cluster):
@@ -46,6 +46,26 @@ def reject_after_backup(cluster, bob_script):
     editor.call(write_file, f"{document}/index", b"alice")
     overtake_and_heal_link(cluster, bob_script)
     return backup_id, document, editor, descriptor
+
+
+def refuse_resolution(cluster, creation_script):
+    """Keeps the copy while a member of the original is open. Returns the copy's path, and the original before and after."""
+    run_shell("mkdir -m 777 project", cluster.get_path(0))
+    run_and_commit(cluster, 0, ALICE_UID, creation_script)
+    cluster.read_tree(0)
+    cluster.cut_link(0)
+    run_shell("echo alice >> table", cluster.get_path(0, "project/x.gdb"), ALICE_UID)
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/table")
+    if not IS_CONTROL:
+        run_and_commit(cluster, 1, BOB_UID, "rm -r x.gdb/index")
+    copy_path, editor = find_copy(cluster), Program(BOB_UID)
+    expected = cluster.read_tree(1, "project/x.gdb")
+    editor.call(os.open, cluster.get_path(1, "project/x.gdb/table"), os.O_RDWR)
+    result = cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/table", "--keep", "copy", check=False)
+    editor.exit()
+    require_condition("in use by" in format_result(result), f"expected a refusal for the open member, got {format_result(result)}")
+    cluster.wait_committed()
+    return copy_path, expected, cluster.read_tree(1, "project/x.gdb")
 
 
 def replace_hub(cluster, backup_id):

@@ -9,23 +9,17 @@ import time
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.files import print_tree, save_through_descriptor, write_file
-from harness.processes import ALICE_UID, BOB_UID, Program, run_shell
+from harness.processes import ALICE_UID, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import open_and_cut_link, overtake_and_heal_link
 
 
 def check_resolution(cluster):
     run_shell("mkdir -m 777 project", cluster.get_path(0))
     run_and_commit(cluster, 0, ALICE_UID, "mkdir x.gdb; printf base > x.gdb/table")
-    document, editor = cluster.get_path(0, "project/x.gdb"), Program(ALICE_UID)
-    cluster.read_tree(0)
-    descriptor = editor.call(os.open, f"{document}/table", os.O_RDWR)
-    cluster.cut_link(0)
+    document, editor, descriptor = open_and_cut_link(cluster)
     editor.call(save_through_descriptor, descriptor, b"+alice")
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "printf +bob >> x.gdb/table")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "printf +bob >> x.gdb/table")
     editor.call(os.mkdir, f"{document}/index")
     editor.call(write_file, f"{document}/index/page", b"page")
     cluster.wait_committed()

@@ -5,8 +5,9 @@ With --control the subdirectory exists before the outage.
 
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
-from harness.processes import ALICE_UID, BOB_UID, run_shell
+from harness.processes import ALICE_UID, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -17,11 +18,7 @@ def check_resolution(cluster):
     cluster.cut_link(0)
     run_shell("umask 0; echo alice >> a1.gdbtable; mkdir -p index/new; mv a2.gdbtable index/new/; echo alice > index/a3.gdbtable",
               cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/a1.gdbtable")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/a1.gdbtable")
     copy_path = find_copy(cluster)
     expected = cluster.read_tree(1, copy_path)
     cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/a1.gdbtable", "--keep", "copy")

@@ -8,8 +8,9 @@ import os
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.files import save_through_descriptor
-from harness.processes import ALICE_UID, BOB_UID, Program, run_shell
+from harness.processes import ALICE_UID, Program, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -21,11 +22,7 @@ def check_resolution(cluster):
     editor.call(save_through_descriptor, descriptor, b"alice")
     if IS_CONTROL:
         editor.call(os.unlink, cluster.get_path(0, "project/x.gdb/a1.spx"))
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/a1.gdbtable")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/a1.gdbtable")
     run_shell("rm -f x.gdb/a1.spx", cluster.get_path(0, "project"), ALICE_UID)
     editor.exit()
     cluster.wait_committed()

@@ -8,38 +8,28 @@ import shutil
 
 from harness.checks import IS_CONTROL, require_condition
 from harness.cluster import run_scenario
-from harness.files import print_tree, read_file, write_file
+from harness.files import print_tree
+from harness.filesets import join_paths, load_members, save_members
 from harness.processes import ALICE_UID, BOB_UID, Program, call_as, format_result
 
 MEMBERS = ["x.gdb/a", "x.gdb/b", "x.gdb/c"]
 
 
-def load_members(directory):
-    for member in MEMBERS:
-        read_file(f"{directory}/{member}")
-
-
-def save_members(directory, members, author):
-    for member in members:
-        os.makedirs(os.path.dirname(f"{directory}/{member}"), exist_ok=True)
-        write_file(f"{directory}/{member}", author)
-
-
 def check_copy(cluster):
     os.umask(0)
     directories = [cluster.get_path(office, "gis") for office in (0, 1)]
-    call_as(0, save_members, directories[0], MEMBERS, b"initial")
+    call_as(0, save_members, join_paths(directories[0], MEMBERS), b"initial")
     cluster.wait_committed()
     outdated, other = Program(ALICE_UID), Program(BOB_UID)
-    outdated.call(load_members, directories[0])
-    other.call(load_members, directories[1])
-    other.call(save_members, directories[1], MEMBERS, b"other")
+    outdated.call(load_members, join_paths(directories[0], MEMBERS))
+    other.call(load_members, join_paths(directories[1], MEMBERS))
+    other.call(save_members, join_paths(directories[1], MEMBERS), b"other")
     other.exit()
     cluster.wait_committed()
     expected = cluster.read_tree(1, "gis")
     if not IS_CONTROL:
         outdated.call(shutil.rmtree, f"{directories[0]}/x.gdb")
-    call_as(ALICE_UID, save_members, directories[0], MEMBERS, b"alice")  # The program that has read would be refused for a minute.
+    call_as(ALICE_UID, save_members, join_paths(directories[0], MEMBERS), b"alice")  # The program that has read would be refused for a minute.
     cluster.wait_committed()
     print_tree("after the outdated save", cluster.read_tree(1, "gis"))
     copy_paths = sorted(conflict["copy_path"] for conflict in cluster.list_conflicts() if not conflict.get("listed"))

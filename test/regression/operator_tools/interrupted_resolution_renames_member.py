@@ -10,8 +10,9 @@ import time
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.files import print_tree
-from harness.processes import ALICE_UID, BOB_UID, run_shell
+from harness.processes import ALICE_UID, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -21,11 +22,7 @@ def check_resolution(cluster):
     cluster.cut_link(0)
     name = "other" if IS_CONTROL else "index"
     run_shell(f"umask 0; echo alice >> table; rm index; mkdir {name}; echo alice > {name}/part", cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/table")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/table")
     copy_path = find_copy(cluster)
     original, copy = cluster.read_tree(1, "project/x.gdb"), cluster.read_tree(1, copy_path)
     cluster.run_dev("link", "office1", "--rtt", "100ms")

@@ -10,6 +10,7 @@ from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.processes import ALICE_UID, BOB_UID, Program, format_result, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -20,11 +21,7 @@ def check_resolution(cluster):
     name = "other" if IS_CONTROL else "Index"
     run_shell(f"umask 0; echo alice >> table; rm index; mkdir -p {name}/deep/er {name}/empty; echo 1 > {name}/a; echo 2 > {name}/deep/er/b",
               cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/table")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/table")
     copy_path, editor = find_copy(cluster), Program(BOB_UID)
     run_shell(f"echo 3 > {name}/deep/c", cluster.get_path(1, copy_path))
     cluster.wait_committed()

@@ -9,6 +9,7 @@ from harness.cluster import run_scenario
 from harness.files import print_tree
 from harness.processes import ALICE_UID, BOB_UID, format_result, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -17,11 +18,7 @@ def check_resolution(cluster):
     cluster.read_tree(0)
     cluster.cut_link(0)
     run_shell("echo alice | tee -a table notes/survey.txt", cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/table")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/table")
     copy_path = find_copy(cluster)
     run_and_commit(cluster, 1, BOB_UID, f"mkdir notes; mv '../{copy_path}/notes/survey.txt' notes" if IS_CONTROL else f"mv '../{copy_path}/notes' notes")
     run_and_commit(cluster, 1, BOB_UID, "echo later work >> notes/survey.txt")

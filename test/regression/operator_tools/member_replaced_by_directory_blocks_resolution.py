@@ -5,8 +5,9 @@ With --control the directory has a new name.
 
 from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
-from harness.processes import ALICE_UID, BOB_UID, format_result, run_shell
+from harness.processes import ALICE_UID, format_result, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -16,11 +17,7 @@ def check_resolution(cluster):
     cluster.cut_link(0)
     name = "other" if IS_CONTROL else "index"
     run_shell(f"umask 0; echo alice >> table; rm index; mkdir {name}; echo alice > {name}/part", cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "echo bob >> x.gdb/table")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "echo bob >> x.gdb/table")
     expected = cluster.read_tree(1, copy_path := find_copy(cluster))
     print(format_result(cluster.run_in_office(1, "conflicts", "resolve", f"/{copy_path}/table", "--keep", "copy", check=False)))
     cluster.wait_committed()

@@ -10,8 +10,9 @@ import time
 from harness.checks import IS_CONTROL, wait_until
 from harness.cluster import run_scenario
 from harness.files import print_tree
-from harness.processes import ALICE_UID, BOB_UID, run_shell
+from harness.processes import ALICE_UID, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -20,11 +21,7 @@ def check_resolution(cluster):
     cluster.read_tree(0)
     cluster.cut_link(0)
     run_shell(f"umask 0; echo alice >> table; echo alice > {'other' if IS_CONTROL else 'index'}", cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "cd x.gdb; echo bob >> table; mkdir index; echo bob > index/part")
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "cd x.gdb; echo bob >> table; mkdir index; echo bob > index/part")
     copy_path = find_copy(cluster)
     original, copy = cluster.read_tree(1, "project/x.gdb"), cluster.read_tree(1, copy_path)
     cluster.run_dev("link", "office1", "--rtt", "200ms")

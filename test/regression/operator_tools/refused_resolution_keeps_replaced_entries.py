@@ -10,6 +10,7 @@ from harness.checks import IS_CONTROL
 from harness.cluster import run_scenario
 from harness.processes import ALICE_UID, BOB_UID, Program, format_result, run_shell
 from harness.project import find_copy, run_and_commit
+from harness.rejected_documents import overtake_and_heal_link
 
 
 def check_resolution(cluster):
@@ -18,11 +19,7 @@ def check_resolution(cluster):
     cluster.read_tree(0)
     cluster.cut_link(0)
     run_shell("umask 0; echo alice >> table" + "; rm index; mkdir index; echo alice > index/part" * (not IS_CONTROL), cluster.get_path(0, "project/x.gdb"), ALICE_UID)
-    cluster.wait_for_regrant()
-    run_and_commit(cluster, 1, BOB_UID, "cd x.gdb; echo bob >> table" + "; rm tiles; mkdir -p tiles/level; echo bob | tee tiles/b tiles/level/c" * (not IS_CONTROL))
-    cluster.heal_link(0)
-    cluster.wait_for_status(0, "connected", True)
-    cluster.wait_committed()
+    overtake_and_heal_link(cluster, "cd x.gdb; echo bob >> table" + "; rm tiles; mkdir -p tiles/level; echo bob | tee tiles/b tiles/level/c" * (not IS_CONTROL))
     copy_path, editor = find_copy(cluster), Program(BOB_UID)
     original, copy = cluster.read_tree(1, "project/x.gdb"), cluster.read_tree(1, copy_path)
 
