@@ -314,9 +314,10 @@ func (x *OfficeContact) GetIsClosed() bool {
 type ListReportsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Filers        []*FilerReport         `protobuf:"bytes,1,rep,name=filers,proto3" json:"filers,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`      // of the clock that stamped the samples
-	Offices       []string               `protobuf:"bytes,3,rep,name=offices,proto3" json:"offices,omitempty"` // all that have an enrolled filer, also those without a report
-	Contact       *OfficeContact         `protobuf:"bytes,4,opt,name=contact,proto3" json:"contact,omitempty"` // unset if the office has not connected to the node
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`                                                                                                            // of the clock that stamped the samples
+	Offices       []string               `protobuf:"bytes,3,rep,name=offices,proto3" json:"offices,omitempty"`                                                                                                       // all that have an enrolled filer, also those without a report
+	Contact       *OfficeContact         `protobuf:"bytes,4,opt,name=contact,proto3" json:"contact,omitempty"`                                                                                                       // unset if the office has not connected to the node
+	ContactAges   map[string]int64       `protobuf:"bytes,5,rep,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by office: since the last event on its connections to any hub node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *ListReportsResponse) GetOffices() []string {
 func (x *ListReportsResponse) GetContact() *OfficeContact {
 	if x != nil {
 		return x.Contact
+	}
+	return nil
+}
+
+func (x *ListReportsResponse) GetContactAges() map[string]int64 {
+	if x != nil {
+		return x.ContactAges
 	}
 	return nil
 }
@@ -468,12 +476,16 @@ const file_report_proto_rawDesc = "" +
 	"\x0econtact_office\x18\x01 \x01(\tR\rcontactOffice\">\n" +
 	"\rOfficeContact\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x1b\n" +
-	"\tis_closed\x18\x02 \x01(\bR\bisClosed\"\xa3\x01\n" +
+	"\tis_closed\x18\x02 \x01(\bR\bisClosed\"\xb5\x02\n" +
 	"\x13ListReportsResponse\x12,\n" +
 	"\x06filers\x18\x01 \x03(\v2\x14.leasefs.FilerReportR\x06filers\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x18\n" +
 	"\aoffices\x18\x03 \x03(\tR\aoffices\x120\n" +
-	"\acontact\x18\x04 \x01(\v2\x16.leasefs.OfficeContactR\acontact\"i\n" +
+	"\acontact\x18\x04 \x01(\v2\x16.leasefs.OfficeContactR\acontact\x12P\n" +
+	"\fcontact_ages\x18\x05 \x03(\v2-.leasefs.ListReportsResponse.ContactAgesEntryR\vcontactAges\x1a>\n" +
+	"\x10ContactAgesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"i\n" +
 	"\vFilerReport\x12\x16\n" +
 	"\x06office\x18\x01 \x01(\tR\x06office\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12.\n" +
@@ -494,7 +506,7 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_report_proto_goTypes = []any{
 	(*FilerSample)(nil),         // 0: leasefs.FilerSample
 	(*PutReportResponse)(nil),   // 1: leasefs.PutReportResponse
@@ -502,20 +514,22 @@ var file_report_proto_goTypes = []any{
 	(*OfficeContact)(nil),       // 3: leasefs.OfficeContact
 	(*ListReportsResponse)(nil), // 4: leasefs.ListReportsResponse
 	(*FilerReport)(nil),         // 5: leasefs.FilerReport
+	nil,                         // 6: leasefs.ListReportsResponse.ContactAgesEntry
 }
 var file_report_proto_depIdxs = []int32{
 	5, // 0: leasefs.ListReportsResponse.filers:type_name -> leasefs.FilerReport
 	3, // 1: leasefs.ListReportsResponse.contact:type_name -> leasefs.OfficeContact
-	0, // 2: leasefs.FilerReport.samples:type_name -> leasefs.FilerSample
-	0, // 3: leasefs.Reports.PutReport:input_type -> leasefs.FilerSample
-	2, // 4: leasefs.Reports.ListReports:input_type -> leasefs.ListReportsRequest
-	1, // 5: leasefs.Reports.PutReport:output_type -> leasefs.PutReportResponse
-	4, // 6: leasefs.Reports.ListReports:output_type -> leasefs.ListReportsResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: leasefs.ListReportsResponse.contact_ages:type_name -> leasefs.ListReportsResponse.ContactAgesEntry
+	0, // 3: leasefs.FilerReport.samples:type_name -> leasefs.FilerSample
+	0, // 4: leasefs.Reports.PutReport:input_type -> leasefs.FilerSample
+	2, // 5: leasefs.Reports.ListReports:input_type -> leasefs.ListReportsRequest
+	1, // 6: leasefs.Reports.PutReport:output_type -> leasefs.PutReportResponse
+	4, // 7: leasefs.Reports.ListReports:output_type -> leasefs.ListReportsResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -529,7 +543,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,8 @@ type FirmSettings struct {
 	Snapshots     []*NamedSnapshot       `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
 	Quotas        []*Quota               `protobuf:"bytes,5,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Shares        []*Share               `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Accounts      []*ConsoleAccount      `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	SessionEnds   []*SessionEnd          `protobuf:"bytes,8,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,198 @@ func (x *FirmSettings) GetShares() []*Share {
 	return nil
 }
 
+func (x *FirmSettings) GetAccounts() []*ConsoleAccount {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *FirmSettings) GetSessionEnds() []*SessionEnd {
+	if x != nil {
+		return x.SessionEnds
+	}
+	return nil
+}
+
+// ConsoleAccount may log in to the console of every office.
+type ConsoleAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	IsDomain      bool                   `protobuf:"varint,3,opt,name=is_domain,json=isDomain,proto3" json:"is_domain,omitempty"`
+	Proof         string                 `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"` // the SID of a domain's user or group, or the SHA-256 of a generated password in hexadecimal
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsoleAccount) Reset() {
+	*x = ConsoleAccount{}
+	mi := &file_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsoleAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsoleAccount) ProtoMessage() {}
+
+func (x *ConsoleAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsoleAccount.ProtoReflect.Descriptor instead.
+func (*ConsoleAccount) Descriptor() ([]byte, []int) {
+	return file_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConsoleAccount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ConsoleAccount) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ConsoleAccount) GetIsDomain() bool {
+	if x != nil {
+		return x.IsDomain
+	}
+	return false
+}
+
+func (x *ConsoleAccount) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
+// SessionEnd asks an office to end an edit session. That office stores its answer, and the requester then removes both.
+type SessionEnd struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Office          string                 `protobuf:"bytes,2,opt,name=office,proto3" json:"office,omitempty"`
+	Path            string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	RequesterOffice string                 `protobuf:"bytes,4,opt,name=requester_office,json=requesterOffice,proto3" json:"requester_office,omitempty"`
+	Time            int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"` // by the requester's clock
+	IsAnswered      bool                   `protobuf:"varint,6,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
+	Error           string                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	Holder          *User                  `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
+	OpenTime        int64                  `protobuf:"varint,9,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SessionEnd) Reset() {
+	*x = SessionEnd{}
+	mi := &file_settings_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionEnd) ProtoMessage() {}
+
+func (x *SessionEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_settings_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionEnd.ProtoReflect.Descriptor instead.
+func (*SessionEnd) Descriptor() ([]byte, []int) {
+	return file_settings_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SessionEnd) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SessionEnd) GetOffice() string {
+	if x != nil {
+		return x.Office
+	}
+	return ""
+}
+
+func (x *SessionEnd) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SessionEnd) GetRequesterOffice() string {
+	if x != nil {
+		return x.RequesterOffice
+	}
+	return ""
+}
+
+func (x *SessionEnd) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SessionEnd) GetIsAnswered() bool {
+	if x != nil {
+		return x.IsAnswered
+	}
+	return false
+}
+
+func (x *SessionEnd) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *SessionEnd) GetHolder() *User {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *SessionEnd) GetOpenTime() int64 {
+	if x != nil {
+		return x.OpenTime
+	}
+	return 0
+}
+
 // Share exports a directory over SMB.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -120,7 +314,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +326,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +339,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{1}
+	return file_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Share) GetName() string {
@@ -195,7 +389,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +401,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +414,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{2}
+	return file_settings_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Quota) GetDirectoryId() string {
@@ -258,7 +452,7 @@ type NamedSnapshot struct {
 
 func (x *NamedSnapshot) Reset() {
 	*x = NamedSnapshot{}
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +464,7 @@ func (x *NamedSnapshot) String() string {
 func (*NamedSnapshot) ProtoMessage() {}
 
 func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +477,7 @@ func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedSnapshot.ProtoReflect.Descriptor instead.
 func (*NamedSnapshot) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{3}
+	return file_settings_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NamedSnapshot) GetId() string {
@@ -332,7 +526,7 @@ type StoredProfile struct {
 
 func (x *StoredProfile) Reset() {
 	*x = StoredProfile{}
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +538,7 @@ func (x *StoredProfile) String() string {
 func (*StoredProfile) ProtoMessage() {}
 
 func (x *StoredProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +551,7 @@ func (x *StoredProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredProfile.ProtoReflect.Descriptor instead.
 func (*StoredProfile) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{4}
+	return file_settings_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredProfile) GetName() string {
@@ -385,7 +579,7 @@ type BlockedUser struct {
 
 func (x *BlockedUser) Reset() {
 	*x = BlockedUser{}
-	mi := &file_settings_proto_msgTypes[5]
+	mi := &file_settings_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +591,7 @@ func (x *BlockedUser) String() string {
 func (*BlockedUser) ProtoMessage() {}
 
 func (x *BlockedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[5]
+	mi := &file_settings_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +604,7 @@ func (x *BlockedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedUser.ProtoReflect.Descriptor instead.
 func (*BlockedUser) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{5}
+	return file_settings_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockedUser) GetUid() uint32 {
@@ -438,14 +632,33 @@ var File_settings_proto protoreflect.FileDescriptor
 
 const file_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x0esettings.proto\x12\aleasefs\"\x9f\x02\n" +
+	"\x0esettings.proto\x12\aleasefs\x1a\vtypes.proto\"\x8c\x03\n" +
 	"\fFirmSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x129\n" +
 	"\rblocked_users\x18\x02 \x03(\v2\x14.leasefs.BlockedUserR\fblockedUsers\x122\n" +
 	"\bprofiles\x18\x03 \x03(\v2\x16.leasefs.StoredProfileR\bprofiles\x124\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x16.leasefs.NamedSnapshotR\tsnapshots\x12&\n" +
 	"\x06quotas\x18\x05 \x03(\v2\x0e.leasefs.QuotaR\x06quotas\x12&\n" +
-	"\x06shares\x18\x06 \x03(\v2\x0e.leasefs.ShareR\x06shares\"\x90\x01\n" +
+	"\x06shares\x18\x06 \x03(\v2\x0e.leasefs.ShareR\x06shares\x123\n" +
+	"\baccounts\x18\a \x03(\v2\x17.leasefs.ConsoleAccountR\baccounts\x126\n" +
+	"\fsession_ends\x18\b \x03(\v2\x13.leasefs.SessionEndR\vsessionEnds\"k\n" +
+	"\x0eConsoleAccount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
+	"\tis_domain\x18\x03 \x01(\bR\bisDomain\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\tR\x05proof\"\x82\x02\n" +
+	"\n" +
+	"SessionEnd\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06office\x18\x02 \x01(\tR\x06office\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12)\n" +
+	"\x10requester_office\x18\x04 \x01(\tR\x0frequesterOffice\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x1f\n" +
+	"\vis_answered\x18\x06 \x01(\bR\n" +
+	"isAnswered\x12\x14\n" +
+	"\x05error\x18\a \x01(\tR\x05error\x12%\n" +
+	"\x06holder\x18\b \x01(\v2\r.leasefs.UserR\x06holder\x12\x1b\n" +
+	"\topen_time\x18\t \x01(\x03R\bopenTime\"\x90\x01\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12#\n" +
@@ -484,26 +697,32 @@ func file_settings_proto_rawDescGZIP() []byte {
 	return file_settings_proto_rawDescData
 }
 
-var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_settings_proto_goTypes = []any{
-	(*FirmSettings)(nil),  // 0: leasefs.FirmSettings
-	(*Share)(nil),         // 1: leasefs.Share
-	(*Quota)(nil),         // 2: leasefs.Quota
-	(*NamedSnapshot)(nil), // 3: leasefs.NamedSnapshot
-	(*StoredProfile)(nil), // 4: leasefs.StoredProfile
-	(*BlockedUser)(nil),   // 5: leasefs.BlockedUser
+	(*FirmSettings)(nil),   // 0: leasefs.FirmSettings
+	(*ConsoleAccount)(nil), // 1: leasefs.ConsoleAccount
+	(*SessionEnd)(nil),     // 2: leasefs.SessionEnd
+	(*Share)(nil),          // 3: leasefs.Share
+	(*Quota)(nil),          // 4: leasefs.Quota
+	(*NamedSnapshot)(nil),  // 5: leasefs.NamedSnapshot
+	(*StoredProfile)(nil),  // 6: leasefs.StoredProfile
+	(*BlockedUser)(nil),    // 7: leasefs.BlockedUser
+	(*User)(nil),           // 8: leasefs.User
 }
 var file_settings_proto_depIdxs = []int32{
-	5, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
-	4, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
-	3, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
-	2, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
-	1, // 4: leasefs.FirmSettings.shares:type_name -> leasefs.Share
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
+	6, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
+	5, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
+	4, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
+	3, // 4: leasefs.FirmSettings.shares:type_name -> leasefs.Share
+	1, // 5: leasefs.FirmSettings.accounts:type_name -> leasefs.ConsoleAccount
+	2, // 6: leasefs.FirmSettings.session_ends:type_name -> leasefs.SessionEnd
+	8, // 7: leasefs.SessionEnd.holder:type_name -> leasefs.User
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_settings_proto_init() }
@@ -511,13 +730,14 @@ func file_settings_proto_init() {
 	if File_settings_proto != nil {
 		return
 	}
+	file_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_settings_proto_rawDesc), len(file_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,11 +55,13 @@ func newPathRequest(sharePath string) (admin.PathRequest, error) {
 }
 
 func newEndSessionCommand() *cobra.Command {
-	return query[admin.PathRequest, admin.Lock]{
-		method:     admin.EndSession,
-		newRequest: newPathRequest,
-		print: func(output *printer, lock *admin.Lock) {
-			output.printLine("Ended the edit session of %s on %s. Its later saves become a conflict copy.", lock.Holder, formatPath(lock.Path))
+	return query[admin.EndSessionRequest, admin.Lock]{
+		method: admin.EndSession,
+		newRequest: func(sharePath string) (admin.EndSessionRequest, error) {
+			return admin.EndSessionRequest{Path: sharePath}, nil
 		},
-	}.attach(&cobra.Command{Use: "end-session PATH", Short: "End an abandoned edit session in this office (root only)", Args: cobra.ExactArgs(1)})
+		print: func(output *printer, lock *admin.Lock) {
+			output.printLine("%s", lock.DescribeEnd())
+		},
+	}.attach(&cobra.Command{Use: "end-session PATH", Short: "End an abandoned edit session in any office (root only)", Args: cobra.ExactArgs(1)})
 }

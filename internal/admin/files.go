@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -15,7 +16,7 @@ var (
 	ListConflicts   = Method[ConflictsRequest, ConflictsResponse]{"list-conflicts"}
 	ResolveConflict = Method[ResolveRequest, ResolveResponse]{"resolve-conflict"}
 	Restore         = Method[RestoreRequest, RestoreResponse]{"restore"}
-	EndSession      = Method[PathRequest, Lock]{"end-session"}
+	EndSession      = Method[EndSessionRequest, Lock]{"end-session"}
 )
 
 // ErrNotServing is the failure of these methods on a filer that is not mounted.
@@ -86,6 +87,17 @@ type Lock struct {
 	AvailableTime  time.Time `json:"available_time,omitzero"`
 	Waiters        []User    `json:"waiters,omitempty"`
 	RemainingBytes uint64    `json:"remaining_bytes,omitempty"` // of the upload that the waiters wait for
+}
+
+// DescribeEnd returns the outcome of EndSession.
+func (l Lock) DescribeEnd() string {
+	return fmt.Sprintf("Ended the edit session of %s on /%s. Its later saves become a conflict copy.", l.Holder, l.Path)
+}
+
+// EndSessionRequest selects an edit session in any office.
+type EndSessionRequest struct {
+	Path   string `json:"path"`
+	Office string `json:"office,omitempty"` // of the holder; empty for any
 }
 
 // FileStatus describes the version of a name that this office serves.

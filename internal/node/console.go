@@ -132,6 +132,8 @@ func (e *edge) newConsole(password string, history *report.History) http.Handler
 			ListSnapshots: e.firm.ListSnapshots, CreateSnapshot: e.createSnapshot, DeleteSnapshot: e.firm.DeleteSnapshot,
 			ListQuotas: e.firm.ListQuotas, SetQuota: e.setQuota, RemoveQuota: e.removeQuota,
 			ListShares: e.listShares, AddShare: e.addShare, RemoveShare: e.removeShare,
+			ListAccounts: e.firm.ListAccounts, AddAccount: e.firm.AddAccount, RemoveAccount: e.firm.RemoveAccount,
+			LogIn: e.firm.LogIn, FindRole: e.firm.FindRole, EndSession: e.endSession,
 		},
 		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },
 		GetOwnReport: func() *api.FilerReport {

@@ -139,6 +139,7 @@ func (e *edge) start() error {
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
 	e.fileService = filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser)
 	e.serveFileMethods()
+	e.runPeriodically(0, firm.RefreshInterval/4, e.answerSessionEnds)
 	startConsole()
 	hubs.Watch(dialer.followHubs)
 	e.releaseMemoryWhenIdle(store.evictCaches)

@@ -17,9 +17,13 @@ const settingsFileName = "firm-settings"
 
 // startFirmSettings runs on both filers, so that the settings also hold after a failover during an outage.
 func (e *edge) startFirmSettings() (err error) {
+	var domain firm.Domain
+	if e.samba != nil && e.config.SMB.Domain != nil {
+		domain = e.samba
+	}
 	e.firm, err = firm.Open(firm.Config{
 		Hub: e.hub, Path: filepath.Join(e.config.DataDirectory, settingsFileName), FindUID: e.findUID, FindUserName: e.findUserName,
-		LocalProfiles: e.config.Profiles, Companions: e.config.Companions, Logger: e.logger,
+		LocalProfiles: e.config.Profiles, Companions: e.config.Companions, Domain: domain, Logger: e.logger,
 	})
 	if err != nil {
 		return err
@@ -28,6 +32,9 @@ func (e *edge) startFirmSettings() (err error) {
 	e.runPeriodically(0, firm.RefreshInterval, e.refreshQuotas)
 	e.applyShares()
 	e.runPeriodically(firm.RefreshInterval, firm.RefreshInterval, e.applyShares)
+	serveSettingsQuery(e.process, admin.ListAccounts, e.firm.ListAccounts)
+	serveSettingsChange(e.process, admin.AddAccount, e.firm.AddAccount)
+	serveSettingsChange(e.process, admin.RemoveAccount, e.firm.RemoveAccount)
 	serveSettingsQuery(e.process, admin.ListShares, e.listShares)
 	serveSettingsQuery(e.process, admin.ListQuotas, e.firm.ListQuotas)
 	serveSettingsQuery(e.process, admin.ListUsers, e.firm.ListUsers)

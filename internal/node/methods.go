@@ -28,7 +28,7 @@ func (e *edge) serveFileMethods() {
 	admin.HandleDownloads(e.admin, e.downloadFile)
 	handleChange(e, admin.ResolveConflict, (*filer.Client).ResolveConflict)
 	handleChange(e, admin.Restore, (*filer.Client).Restore)
-	handleChange(e, admin.EndSession, (*filer.Client).EndSession)
+	handleChange(e, admin.EndSession, e.endSession)
 	handleChange(e, admin.Drain, e.drainOffice)
 	handleChange(e, admin.PinDirectory, (*filer.Client).PinDirectory)
 	handleChange(e, admin.UnpinDirectory, (*filer.Client).UnpinDirectory)

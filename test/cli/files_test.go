@@ -211,9 +211,10 @@ func TestEndSessionAndDrain(t *testing.T) {
 	saveText(t, abandoned, "before")
 	c.WaitCommitted()
 	require.Contains(t, s.requireFailure("still in use", "drain", c.Path(0)), "has /plan open")
-	s.requireFailure("no edit session in this office", "end-session", c.Path(1, "plan"))
+	s.requireFailure("no edit session", "end-session", c.Path(1, "d", "idle"))
+	s.requireFailure(`"/missing": no such file`, "end-session", c.Path(1, "missing"))
 
-	s.run("end-session", c.Path(0, "plan"))
+	require.Equal(t, "office0", runJSON[admin.Lock](s, "end-session", c.Path(1, "plan")).Holder.Office)
 	editFile(t, c.Path(1, "plan"), "theirs")
 	saveText(t, abandoned, "after")
 	require.NoError(t, abandoned.Close())

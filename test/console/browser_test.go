@@ -60,7 +60,7 @@ func (b browser) waitForText(path string, expected ...string) {
 func (b browser) logIn(password string) string {
 	b.Helper()
 	require.Contains(b, b.load(chromedp.Navigate(b.baseURL)), "Password")
-	return b.load(chromedp.SendKeys(chromedp.CSS("input"), password+"\r"))
+	return b.load(chromedp.SendKeys(chromedp.CSS(`input[name="password"]`), password+"\r"))
 }
 
 func (b browser) saveScreenshot(name string) {

@@ -36,7 +36,7 @@ func TestConsoleFollowsAFailover(t *testing.T) {
 	cluster.WaitServing(0)
 	require.Contains(t, b.clickElement(`button[value="copy"]`), "may have taken effect wholly, in part or not at all")
 	requireContent(t, cluster, "from office1")
-	require.Contains(t, b.load(chromedp.SendKeys(chromedp.CSS("input"), password+"\r")), hostileName, "the login returns to the list")
+	require.Contains(t, b.load(chromedp.SendKeys(chromedp.CSS(`input[name="password"]`), password+"\r")), hostileName, "the login returns to the list")
 	require.Contains(t, b.clickElement(`button[value="copy"]`), "now has the content of the copy")
 	requireContent(t, cluster, "from office0")
 

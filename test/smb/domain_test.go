@@ -163,6 +163,22 @@ func TestDomainUsers(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrPermission)
 	require.Contains(t, account{port: 1445, user: `FIRM\carol`, password: "wrong"}.runSmbclient(t, "ls"), "NT_STATUS_LOGON_FAILURE")
 
+	foundSID, err := servers[1].FindSID("Bridge Team")
+	require.NoError(t, err)
+	require.Equal(t, group, foundSID)
+	_, err = servers[1].FindSID("Tunnel Team")
+	require.ErrorContains(t, err, `"Tunnel Team"`)
+	logOn := func(user, password string) []string {
+		sids, err := servers[1].LogOn(user, password)
+		require.NoError(t, err, user)
+		return sids
+	}
+	require.Subset(t, logOn("carol", domainPassword), []string{group, strings.Fields(string(domainSID))[0]})
+	require.NotEmpty(t, logOn("erin", domainPassword), "a login needs no access to the share")
+	require.NotContains(t, logOn("erin", domainPassword), group)
+	require.Empty(t, logOn("carol", "wrong"))
+	require.Empty(t, logOn("alice", domainPassword), "a local user is not the domain's")
+
 	// A filer whose controller does not answer must keep the virtual IP.
 	require.NoError(t, exec.Command("bash", "-ec", isolateControllerScript).Run())
 	require.NoError(t, servers[0].CheckHealth(t.Context()))

@@ -47,13 +47,18 @@ func (a *action) getOutcome() outcome {
 	}
 }
 
+// formatOutcomeKey keeps an outcome, which may have a new password, from other logins.
+func formatOutcomeKey(request *http.Request, outcomeID string) string {
+	return getSession(request).token + "/" + outcomeID
+}
+
 // runAction performs the change that a form asks for, then redirects to a page that shows its outcome, so that a
 // reload repeats nothing. A form that is sent twice, as by a double click, has one outcome.
 func (c *console) runAction(writer http.ResponseWriter, request *http.Request, defaultPage string, perform func(context.Context) (notice string, err error)) {
 	formID := cmp.Or(request.PostFormValue("form_id"), rand.Text())
 	outcomeID := fmt.Sprintf("%.12x", sha256.Sum256([]byte(formID+request.PostForm.Encode())))
 	started := &action{done: make(chan struct{})}
-	if earlier, isRepeated, _ := c.outcomes.PeekOrAdd(outcomeID, started); isRepeated {
+	if earlier, isRepeated, _ := c.outcomes.PeekOrAdd(formatOutcomeKey(request, outcomeID), started); isRepeated {
 		started = earlier
 	} else {
 		go func() { // it outlives the request, and fails when the file system closes
@@ -75,7 +80,16 @@ func (c *console) runAction(writer http.ResponseWriter, request *http.Request, d
 
 // logAction records a change in the audit log.
 func logAction[Request, Response any](c *console, httpRequest *http.Request, method admin.Method[Request, Response], request Request, err error) {
-	c.Logger.Info("administrative action", "method", method.Name(), "console_client", httpRequest.RemoteAddr, "request", request, "error", err)
+	c.getLogger(httpRequest).Info("administrative action", "method", method.Name(), "request", request, "error", err)
+}
+
+func (c *console) endSession(writer http.ResponseWriter, request *http.Request) {
+	c.runAction(writer, request, "/locks", func(ctx context.Context) (string, error) {
+		selection := admin.EndSessionRequest{Path: parsePath(request.PostForm), Office: request.PostFormValue("office")}
+		lock, err := callFiler(ctx, c, c.Settings.EndSession, selection)
+		logAction(c, request, admin.EndSession, selection, err)
+		return lock.DescribeEnd(), err
+	})
 }
 
 func (c *console) resolveConflict(writer http.ResponseWriter, request *http.Request) {
@@ -144,7 +158,7 @@ func (c *console) downloadFile(writer http.ResponseWriter, request *http.Request
 	if err == nil {
 		_, err = callFiler(request.Context(), c, func(client *filer.Client, download admin.DownloadRequest) (admin.Empty, error) {
 			return admin.Empty{}, client.DownloadFile(download, func(name string, file *io.SectionReader) {
-				c.Logger.Info("console download", "console_client", request.RemoteAddr, "path", download.Path, "version", selector)
+				c.getLogger(request).Info("console download", "path", download.Path, "version", selector)
 				admin.ServeAttachment(writer, request, name, file)
 			})
 		}, admin.DownloadRequest{Path: parsePath(request.URL.Query()), VersionSelector: selector})

@@ -3,6 +3,8 @@
 // Invariant: only the login page and the style sheet are served without a session, and no request from
 // another origin changes anything.
 //
+// Invariant: every page and action states the role that it needs, and each request has the role that its account has now.
+//
 // Invariant: a GET changes nothing, and what the filer does not know is never shown as none or zero.
 package console
 
@@ -52,6 +54,13 @@ type SettingsMethods struct {
 
 	ListShares            func() admin.SharesResponse
 	AddShare, RemoveShare func(*filer.Client, admin.ShareRequest) (admin.ShareChange, error)
+
+	ListAccounts              func() admin.AccountsResponse
+	AddAccount, RemoveAccount func(admin.AccountRequest) (admin.AccountChange, error)
+	LogIn                     func(name, password string) (admin.Login, error)
+	FindRole                  func(admin.Login) admin.Role
+
+	EndSession func(*filer.Client, admin.EndSessionRequest) (admin.Lock, error)
 }
 
 type console struct {
@@ -69,27 +78,33 @@ func newConsole(config Config) *console {
 func NewHandler(config Config) http.Handler {
 	c := newConsole(config)
 	private := http.NewServeMux()
-	private.HandleFunc("GET /{$}", c.showOffices)
-	private.HandleFunc("GET /locks", c.showLocks)
-	private.HandleFunc("GET /conflicts", c.showConflicts)
-	private.HandleFunc("POST /conflicts", c.resolveConflict)
-	private.HandleFunc("GET /files", c.showFiles)
-	private.HandleFunc("GET /history", c.showHistory)
-	private.HandleFunc("POST /history", c.restorePath)
-	private.HandleFunc("GET /activity", c.showActivity)
-	private.HandleFunc("GET /activity.csv", c.exportActivity)
-	private.HandleFunc("POST /activity", c.revertChanges)
-	private.HandleFunc("GET /usage", c.showUsage)
-	private.HandleFunc("GET /quotas", c.showQuotas)
-	private.HandleFunc("POST /quotas", c.changeQuota)
-	private.HandleFunc("GET /shares", c.showShares)
-	private.HandleFunc("POST /shares", c.changeShare)
-	private.HandleFunc("GET /snapshots", c.showSnapshots)
-	private.HandleFunc("POST /snapshots", c.changeSnapshot)
-	private.HandleFunc("GET /users", c.showUsers)
-	private.HandleFunc("POST /users", c.blockUser)
-	private.HandleFunc("GET /download", c.downloadFile)
-	private.HandleFunc("POST /logout", c.logOut)
+	handle := func(pattern string, role admin.Role, handler http.HandlerFunc) {
+		private.Handle(pattern, c.requireRole(role, handler))
+	}
+	handle("GET /{$}", admin.RoleViewer, c.showOffices)
+	handle("GET /locks", admin.RoleViewer, c.showLocks)
+	handle("POST /locks", admin.RoleHelpDesk, c.endSession)
+	handle("GET /conflicts", admin.RoleViewer, c.showConflicts)
+	handle("POST /conflicts", admin.RoleHelpDesk, c.resolveConflict)
+	handle("GET /files", admin.RoleViewer, c.showFiles)
+	handle("GET /history", admin.RoleViewer, c.showHistory)
+	handle("POST /history", admin.RoleHelpDesk, c.restorePath)
+	handle("GET /activity", admin.RoleViewer, c.showActivity)
+	handle("GET /activity.csv", admin.RoleViewer, c.exportActivity)
+	handle("POST /activity", admin.RoleAdministrator, c.revertChanges)
+	handle("GET /usage", admin.RoleViewer, c.showUsage)
+	handle("GET /quotas", admin.RoleViewer, c.showQuotas)
+	handle("POST /quotas", admin.RoleAdministrator, c.changeQuota)
+	handle("GET /shares", admin.RoleViewer, c.showShares)
+	handle("POST /shares", admin.RoleAdministrator, c.changeShare)
+	handle("GET /snapshots", admin.RoleViewer, c.showSnapshots)
+	handle("POST /snapshots", admin.RoleAdministrator, c.changeSnapshot)
+	handle("GET /users", admin.RoleViewer, c.showUsers)
+	handle("POST /users", admin.RoleHelpDesk, c.blockUser)
+	handle("GET /accounts", admin.RoleAdministrator, c.showAccounts)
+	handle("POST /accounts", admin.RoleAdministrator, c.changeAccount)
+	handle("GET /download", admin.RoleAdministrator, c.downloadFile)
+	handle("POST /logout", admin.RoleViewer, c.logOut)
 
 	public := http.NewServeMux()
 	public.Handle("/", c.requireSession(private))

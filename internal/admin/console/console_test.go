@@ -47,6 +47,22 @@ func TestOfficeWithoutACurrentReportIsUnknown(t *testing.T) {
 	}
 }
 
+func TestOfficeWithoutHeartbeatsIsSilentBeforeItsReportIsDue(t *testing.T) {
+	own := newReport("leeds", "leeds-a", newSample(admin.PairRoleStandby, 0))
+	reports := &api.ListReportsResponse{
+		Time: time.Now().UnixNano(), ContactAges: map[string]int64{"oslo": int64(time.Second), "perth": int64(4 * time.Second)},
+		Filers: []*api.FilerReport{
+			newReport("oslo", "oslo-a", newSample(admin.PairRolePrimary, 0)), newReport("perth", "perth-a", newSample(admin.PairRolePrimary, 0)),
+		},
+	}
+	recorder := httptest.NewRecorder()
+	newConsole(Config{
+		Office: "leeds", GetOwnReport: func() *api.FilerReport { return own },
+		ListReports: func(context.Context) (*api.ListReportsResponse, error) { return reports, nil },
+	}).showOffices(recorder, httptest.NewRequestWithContext(t.Context(), "GET", "/", nil))
+	require.Regexp(t, `(?s)oslo.*>connected<.*perth.*silent for 4s`, recorder.Body.String())
+}
+
 func TestPartnerLink(t *testing.T) {
 	for _, test := range []struct {
 		own      string

@@ -24,11 +24,14 @@ const (
 // silenceTimeout is the age at which a filer's last report means that it is cut off or down.
 const silenceTimeout = 5 * report.Interval / 2
 
+// contactTimeout is the same for the last packet of an office, which sends a heartbeat every second.
+const contactTimeout = 3 * time.Second
+
 // officeRow describes an office by the samples of its serving machine.
 type officeRow struct {
 	Name, Primary      string
 	Latest             *api.FilerSample // nil if no hub node has a report
-	Silence            int64            // the age of Latest if it exceeds silenceTimeout, else 0
+	Silence            int64            // the age of Latest or of the last contact if that exceeds its timeout, else 0
 	Backlog, OpenFiles chart
 }
 
@@ -48,6 +51,11 @@ func (c *console) showOffices(writer http.ResponseWriter, request *http.Request)
 		content.Error = "This page shows only this filer: " + err.Error()
 	}
 	rows := summarizeOffices(reports.GetFilers(), reports.GetTime())
+	for office, age := range reports.GetContactAges() {
+		if row := rows[office]; row != nil && row.Silence == 0 && age > int64(contactTimeout) {
+			row.Silence = age
+		}
+	}
 	own := c.GetOwnReport()
 	role := own.GetSamples()[len(own.GetSamples())-1].GetPairRole()
 	// This filer's own samples are newer than the hub's, and stamped by its own clock.

@@ -27,7 +27,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 }).ParseFS(assets, "templates/*.html"))
 
 // pagePaths are the only targets of a redirect that a request can choose.
-var pagePaths = []string{"/", "/locks", "/conflicts", "/files", "/history", "/activity", "/usage", "/quotas", "/shares", "/snapshots", "/users"}
+var pagePaths = []string{"/", "/locks", "/conflicts", "/files", "/history", "/activity", "/usage", "/quotas", "/shares", "/snapshots", "/users", "/accounts"}
 
 // page is the data of every template.
 type page struct {
@@ -35,6 +35,7 @@ type page struct {
 	URL                 *url.URL
 	Time                time.Time
 	FormID              string // new for each rendering
+	Session             session
 	Error               string
 	Outcome             outcome
 	Partner             *partner // set if this filer does not serve
@@ -64,7 +65,8 @@ func (p page) FormatPageURL(after string) string {
 // render writes the template that content.Title names.
 func (c *console) render(writer http.ResponseWriter, request *http.Request, statusCode int, content page) {
 	content.Office, content.Node, content.URL, content.Time, content.FormID = c.Office, c.Node, request.URL, time.Now(), rand.Text()
-	if started, isKnown := c.outcomes.Get(content.Parameter("outcome")); isKnown && content.Title != loginTitle {
+	content.Session = getSession(request)
+	if started, isKnown := c.outcomes.Get(formatOutcomeKey(request, content.Parameter("outcome"))); isKnown && content.Title != loginTitle {
 		content.Outcome = started.getOutcome()
 	}
 	var body bytes.Buffer

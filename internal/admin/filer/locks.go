@@ -1,6 +1,7 @@
 package filer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,13 +46,37 @@ func (c *Client) ListLocks(request admin.LocksRequest) (admin.LocksResponse, err
 	return response, nil
 }
 
-// EndSession implements admin.EndSession. The path need not exist: its program may have removed the file, and another
+// ErrNoSession reports that this office has no edit session on a path.
+var ErrNoSession = errors.New("no edit session")
+
+// FindForeignLock returns another office's lock on the file of request, preferably one that is in use, or nil.
+func (c *Client) FindForeignLock(request admin.EndSessionRequest) (found *admin.Lock, err error) {
+	if err := c.view.Caller.RequireAdministrator(); err != nil {
+		return nil, err
+	}
+	target, err := c.view.Locate(request.Path)
+	if err != nil || target.Parent == nil || !target.Parent.IsDirectory() {
+		return nil, err
+	}
+	response, ownOffice := c.view.ListFileLocks(target), c.view.FileSystem.GetSummary().Office
+	for _, lock := range response.Locks {
+		if office := lock.Holder.Office; office != ownOffice && office == cmp.Or(request.Office, office) && (found == nil || lock.IsInUse && !found.IsInUse) {
+			found = &lock
+		}
+	}
+	if response.HubError != "" {
+		err = fmt.Errorf("the edit sessions of other offices are unknown: %s", response.HubError)
+	}
+	return found, err
+}
+
+// EndSession ends an edit session of this office. The path need not exist: its program may have removed the file, and another
 // office may have moved its directory.
-func (c *Client) EndSession(request admin.PathRequest) (admin.Lock, error) {
+func (c *Client) EndSession(sharePath string) (admin.Lock, error) {
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
 		return admin.Lock{}, err
 	}
-	target, err := c.view.Locate(request.Path)
+	target, err := c.view.Locate(sharePath)
 	if err != nil {
 		return admin.Lock{}, err
 	}
@@ -64,11 +89,10 @@ func (c *Client) EndSession(request admin.PathRequest) (admin.Lock, error) {
 		index = slices.IndexFunc(status.OpenFiles, func(file filesystem.OpenFile) bool { return share.IsSamePath(share.CleanPath(file.Path), target.Path) })
 	}
 	if index < 0 {
-		const advice = "no edit session in this office; run the command in the office that `leasefs locks` names"
 		if target.Attributes == nil {
-			return admin.Lock{}, target.WrapError(fmt.Errorf("%w, and %s", filesystem.ErrNotFound, advice))
+			return admin.Lock{}, target.WrapError(fmt.Errorf("%w, and %w", filesystem.ErrNotFound, ErrNoSession))
 		}
-		return admin.Lock{}, target.WrapError(errors.New(advice))
+		return admin.Lock{}, target.WrapError(ErrNoSession)
 	}
 	if err := c.view.FileSystem.EndSession(status.OpenFiles[index].Key); err != nil {
 		return admin.Lock{}, target.WrapError(err)

@@ -40,6 +40,7 @@ type Config struct {
 	// LocalProfiles and Companions, which may be nil, come from this filer's configuration.
 	LocalProfiles []*profile.Profile
 	Companions    *namepattern.Override
+	Domain        Domain // nil without one
 	Logger        *slog.Logger
 }
 
@@ -51,8 +52,9 @@ type Service struct {
 	config       Config
 	settings     atomic.Pointer[api.FirmSettings]
 	patterns     *namepattern.Patterns
-	refreshMutex sync.Mutex // keeps an earlier response from replacing a later one
-	sharesMutex  sync.Mutex // held during ApplyShares
+	refreshMutex sync.Mutex                 // keeps an earlier response from replacing a later one
+	sharesMutex  sync.Mutex                 // held during ApplyShares
+	answers      map[string]*api.SessionEnd // by ID: those that the hub may not have stored yet
 }
 
 // Open reads the local copy.

@@ -23,6 +23,16 @@ func (s *Server) findOwnContact(office string) *api.OfficeContact {
 	return &api.OfficeContact{Age: int64(contact.Age), IsClosed: contact.IsClosed}
 }
 
+func (s *Server) listContactAges() map[string]int64 {
+	ages := map[string]int64{}
+	for _, office := range s.listOffices() {
+		if contact := s.findOwnContact(office); contact != nil {
+			ages[office] = contact.Age
+		}
+	}
+	return ages
+}
+
 // CheckNotCutOff returns an error if office may be running without a link to the hub. It accepts an office that sends
 // something during the call, whose last act was to close a connection, or that no hub node has seen since its start.
 func (s *Server) CheckNotCutOff(ctx context.Context, office string) (isRunning bool, err error) {

@@ -96,7 +96,7 @@ func (s *Server) ListReports(ctx context.Context, request *api.ListReportsReques
 		if office := request.GetContactOffice(); office != "" {
 			return &api.ListReportsResponse{Contact: s.findOwnContact(office)}, nil
 		}
-		return &api.ListReportsResponse{Filers: s.listOwnReports()}, nil
+		return &api.ListReportsResponse{Filers: s.listOwnReports(), ContactAges: s.listContactAges()}, nil
 	}
 	var merged History
 	merge := func(reports []*api.FilerReport) {
@@ -107,15 +107,22 @@ func (s *Server) ListReports(ctx context.Context, request *api.ListReportsReques
 		}
 	}
 	var calls sync.WaitGroup
+	var agesMutex sync.Mutex
+	contactAges := s.listContactAges()
 	for _, peer := range s.ListPeers() {
 		calls.Go(func() {
 			response, _ := transport.CallWithTimeout(api.NewReportsClient(peer).ListReports, &api.ListReportsRequest{}, peerTimeout) // a node that is down adds nothing
 			merge(response.GetFilers())
+			agesMutex.Lock()
+			defer agesMutex.Unlock()
+			for office, age := range response.GetContactAges() {
+				contactAges[office] = min(age, cmp.Or(contactAges[office], age))
+			}
 		})
 	}
 	merge(s.listOwnReports())
 	calls.Wait()
-	return &api.ListReportsResponse{Filers: merged.List(), Time: time.Now().UnixNano(), Offices: s.listOffices()}, nil
+	return &api.ListReportsResponse{Filers: merged.List(), Time: time.Now().UnixNano(), Offices: s.listOffices(), ContactAges: contactAges}, nil
 }
 
 // listOwnReports leaves out the filers that have been revoked since their last report.
