@@ -58,6 +58,9 @@ func TestHelpDeskEndsASessionInAnotherOffice(t *testing.T) {
 	require.Regexp(t, `console_user="Dana Lee" console_role=help-desk method=end-session .*plan`, string(log))
 	require.NotContains(t, string(log), password)
 
+	require.NoError(t, os.MkdirAll(cluster.Path(0, "job", "drawings", "issued"), 0o755))
+	b.waitForText("/files?path="+url.QueryEscape(`job\drawings`), "issued/")
+
 	openAbandoned("model")
 	cluster.Cut(1)
 	b.waitForText("/locks?filter=model", "office unreachable")

@@ -73,6 +73,10 @@ func (c *console) showHistory(writer http.ResponseWriter, request *http.Request)
 	}
 	history, err := callFiler(request.Context(), c, (*filer.Client).ListHistory,
 		admin.HistoryRequest{PageRequest: parsePageRequest(request), Path: parsePath(request.URL.Query()), IncludeSetRevision: true})
+	if sharePath := parsePath(request.URL.Query()); len(history.Versions) == 0 && history.Current == nil && strings.Contains(sharePath, `\`) { // as Windows writes it
+		http.Redirect(writer, request, formatPathURL("/files", strings.ReplaceAll(sharePath, `\`, "/")), http.StatusSeeOther)
+		return
+	}
 	c.renderList(writer, request, "History", history, err)
 }
 
