@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -171,8 +172,8 @@ func TestUpgradeUnderLoadKeepsSavesCopiesAndBackups(t *testing.T) {
 
 	restoreBackup(t, c, repository, releaseBackup)
 	harness.WaitUntil(t, "office0 shows the backup", func() bool {
-		entries, err := os.ReadDir(c.Path(0))
-		return err == nil && len(entries) == 1 && entries[0].Name() == "archive"
+		_, err := os.Stat(c.Path(0, "load"))
+		return errors.Is(err, fs.ErrNotExist)
 	})
 	require.Equal(t, archive, readTree(t, c.Path(0, "archive")))
 	require.Equal(t, conflicts, listConflicts(t, c, "archive"))
