@@ -65,7 +65,7 @@ func newRootCommand() *cobra.Command {
 	r.addLocalServerCommands(root)
 	r.addGrantsCommand(root)
 	r.addCapacityCommands(root)
-	root.AddCommand(newSlowBucketCommand())
+	root.AddCommand(newSlowBucketCommand(), newPlotCommand())
 	return root
 }
 
