@@ -1,6 +1,7 @@
 package apppolicy
 
 import (
+	"slices"
 	"time"
 
 	"leasefs/api"
@@ -8,6 +9,7 @@ import (
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/savehint"
 )
@@ -29,6 +31,23 @@ func (p *Policy) FindRefusingSession(key namespace.Key) *edits.Session {
 		}
 	}
 	return session
+}
+
+// IsUsedOnlyByLostBranch reports whether the office uses key only for saves that become a conflict copy: as the document of a branch
+// that can no longer become its head, or as the backup of a branch whose document has moved. Such a use keeps no lease.
+func (p *Policy) IsUsedOnlyByLostBranch(key namespace.Key) bool {
+	used := p.edits.GetSession(key)
+	if used != nil && !used.State().IsCompanion() {
+		return p.edits.IsOvertakenBranch(used) && p.IsInUse(used)
+	}
+	document := p.edits.FindDocumentSession(key)
+	if document == nil || p.config.Patterns.IsOwnerFile(key.Name) || !p.edits.HasLostDocument(document) ||
+		slices.ContainsFunc(p.log.GetQueue(key), func(record *oplog.Record) bool { return !record.Mutation.GetCompanion() }) {
+		return false
+	}
+	return used == nil || !slices.ContainsFunc(used.Writers(), func(writer *opens.Handle) bool {
+		return writer.Node().Inode().GetFileId() != document.Replaced().GetFileId()
+	})
 }
 
 // IsLockingOwnerFile reports whether name is the owner file of an application that closes its document to save it.

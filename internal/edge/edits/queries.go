@@ -148,6 +148,18 @@ func (t *Table) IsCompanionOfBranch(used *Session) bool {
 	return document.base.IsBranch()
 }
 
+// IsOvertakenBranch reports whether edited is a branch whose name has another head: the hub has rejected its save, or will.
+func (t *Table) IsOvertakenBranch(edited *Session) bool {
+	t.UpdateLoss(edited)
+	head := t.catalog.Get(edited.base.Key)
+	return edited.base.IsBranch() && head.GetPosition() >= edited.base.Head.GetPosition() && !t.IsDescendedFrom(edited, head)
+}
+
+// HasLostDocument reports whether edited is a branch that is overtaken, or whose name the office no longer leases.
+func (t *Table) HasLostDocument(edited *Session) bool {
+	return t.IsOvertakenBranch(edited) || edited.base.IsBranch() && t.leaseTable.Get(edited.base.Key) == nil
+}
+
 // FindSessionAtPath returns the edit session of a document that a user opened by path and still has open, or nil.
 func (t *Table) FindSessionAtPath(uid uint32, path string) *Session {
 	return t.FindSession(editsession.AtPath(path), func(other *Session) bool { return other.base.IsOpenBy(uid) && other.base.Head.GetInode() != nil })

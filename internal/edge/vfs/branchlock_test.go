@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
 )
 
 func TestOpenBranchDoesNotLockTheBackupOfItsDocument(t *testing.T) {
@@ -83,5 +85,55 @@ func TestSaveOnABranchDoesNotLockTheBackupOfItsDocument(t *testing.T) {
 		second.close(handle)
 		f.waitUntilConverged()
 		require.Subset(t, second.readTree(""), map[string]string{"plan.dwg": "later", "plan.bak": "theirs", leedsCopy: "branch"})
+	})
+}
+
+func TestRejectedBranchDoesNotKeepALeaseThatItsCommitHasTaken(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		first, second, handle := f.startEdit()
+		f.leeds.IsCut = true
+		first.writeHandle(handle, "ours")
+		require.NoError(t, first.fs.Fsync(handle))
+		f.cutUntilRegrant()
+		second.revise("plan.dwg", "theirs")
+		f.world.Sleep(5 * time.Second)
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+			if request.GetWatch() != nil || request.GetFollow() != nil { // the commit asks for the lease before the feed has brought "theirs"
+				return 1500 * time.Millisecond
+			}
+			return 0
+		}
+		f.healAndCommit()
+		f.leeds.DelayResponse = nil
+		second.revise("plan.dwg", "later")
+		first.writeHandle(handle, "last")
+		first.close(handle)
+		f.world.Sleep(5 * time.Second)
+		f.requireTree(map[string]string{"plan.dwg": "later", leedsCopy: "last"})
+	})
+}
+
+func TestRecallOfABackupDoesNotWaitForABranch(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"plan.dwg", "plan.bak"}, func(f *testCluster, alice, bob user) {
+		alice.edit("plan.dwg")
+		f.leeds.IsCut = true
+		f.world.Sleep(10 * time.Second)
+		alice.saveLikeAutoCAD("plan", "ours") // her handle stays on the backup
+		f.world.Sleep(regrantWait)
+		bob.edit("plan.dwg")
+		f.leeds.DelayRequest = func(request *api.HubRequest) time.Duration {
+			if request.GetCommit() != nil {
+				return 10 * time.Second
+			}
+			return 0
+		}
+		f.leeds.IsCut = false
+		f.world.Sleep(5 * time.Second)
+		require.Less(t, f.measure(func() { bob.saveLikeAutoCAD("plan", "theirs") }), time.Second)
+		f.leeds.DelayRequest = nil
+		f.world.Sleep(20 * time.Second)
+		require.Subset(t, bob.readTree(""), map[string]string{"plan.dwg": "theirs", leedsCopy: "ours"})
 	})
 }

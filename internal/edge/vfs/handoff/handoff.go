@@ -1,6 +1,7 @@
 // Package handoff gives a recalled lease to another office once its saves have committed, or refuses the recall.
 //
 // Invariant: a lease leaves only when its name has no edit session, and the hub applies the release only after an outcome for each of its records.
+// The exception is a name that only a lost branch uses, whose records need no lease.
 package handoff
 
 import (
@@ -180,7 +181,11 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		if held.SetKey.Name != "" {
 			members = append(members, s.sets.ListSetKeys(held.SetKey)...)
 		}
-		if session := findInSet(members, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
+		edited := members
+		if s.policy.IsUsedOnlyByLostBranch(key) {
+			edited = slices.DeleteFunc(slices.Clone(members), func(member namespace.Key) bool { return member == key })
+		}
+		if session := findInSet(edited, s.policy.FindRefusingSession); session != nil && (session.IsBeingReleased() ||
 			s.monitor.Now()-start < s.edits.GetReleaseTimeout(session) && s.edits.IsBeingClosed(session) ||
 			s.monitor.Now()-unusedTime < s.edits.GetReleaseTimeout(session) && s.edits.IsCompanionOfBranch(session)) {
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
@@ -205,7 +210,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 		var delay time.Duration
 		var refusal *api.Refusal
 		isStarved := s.monitor.Now()-start > edits.MaxHandOffDelay && running.StepCount() > maxSaveSteps
-		for _, member := range members {
+		for _, member := range edited {
 			if memberDelay, memberRefusal := s.policy.ComputeHandOffDelay(member, isStarved); memberDelay > delay {
 				delay, refusal = memberDelay, memberRefusal
 			}
@@ -225,7 +230,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			s.lifecycle.PublishStalledRemovals(held, sequence)
 		}
 		var sent []*oplog.Group
-		if running.IsAccepted() && s.drainSet(members, &sent) &&
+		if running.IsAccepted() && !slices.ContainsFunc(members, s.isNameLocked) && s.drainSet(edited, &sent) &&
 			!s.ordering.GuardsUncommittedSaves(held, sequence) && s.fileLocks.FindUnorderedUser(s.tree.GetLiveInode(key).GetFileId()) == nil {
 			s.noteHandOver(held)
 			s.leases.ReleaseAfter(sent, append(s.idleLeases.ListSetLeases(held, sent...), s.idleLeases.ListCoveringTransientLease(held)...)...)
@@ -248,13 +253,12 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 	}
 }
 
-// drainSet calls drainForHandOff for each of members unless one is locked, and reports whether all are drained.
+func (s *Server) isNameLocked(key namespace.Key) bool {
+	return s.nameLocks.CountNameLocks(key)+s.nameLocks.CountSetLocks(key) > 0
+}
+
+// drainSet calls drainForHandOff for each of members, and reports whether all are drained.
 func (s *Server) drainSet(members []namespace.Key, sent *[]*oplog.Group) bool {
-	if slices.ContainsFunc(members, func(member namespace.Key) bool {
-		return s.nameLocks.CountNameLocks(member)+s.nameLocks.CountSetLocks(member) > 0
-	}) {
-		return false
-	}
 	isDrained := true
 	for _, member := range members {
 		isDrained = s.drainForHandOff(member, sent) && isDrained
