@@ -119,7 +119,8 @@ func (f *file) isBacklogFull() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state := &f.earlyUpload
-	if !state.hasStarted || state.failureCount >= maxPassFailureCount || f.isClosed || !f.isSolo() {
+	// The passes of other files can occupy the limiter, so that this file's are not even attempted.
+	if !state.hasStarted || max(state.failureCount, f.store.uploader.CountFailedRounds()) >= maxPassFailureCount || f.isClosed || !f.isSolo() {
 		return false
 	}
 	f.startPassIfDueLocked()

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -29,6 +30,7 @@ import (
 type fakeHub struct {
 	// beforeCall, if set, can delay or fail a call.
 	beforeCall                   atomic.Pointer[func(ctx context.Context, getPriority packstore.PriorityFunc) error]
+	refusedBytes                 atomic.Pointer[[]byte] // a pack whose first chunk is among them fails after 4 s, whatever the order of the calls
 	corruptReplyCount            atomic.Int64
 	bytesUp, bytesDown, putCount atomic.Int64
 	mutex                        sync.Mutex
@@ -77,6 +79,10 @@ func (h *fakeHub) loadChunks(refs ...*api.ChunkRef) (chunks [][]byte, err error)
 func (h *fakeHub) PutPack(ctx context.Context, packID string, chunks []*api.EncodedChunk, getPriority packstore.PriorityFunc) error {
 	if err := h.runHook(ctx, getPriority); err != nil {
 		return err
+	}
+	if refused := h.refusedBytes.Load(); refused != nil && bytes.Contains(*refused, chunks[0].GetData()) {
+		time.Sleep(4 * time.Second)
+		return packstore.ErrUnavailable
 	}
 	stored, size := map[chunk.Hash][]byte{}, 0
 	for _, encoded := range chunks {

@@ -81,18 +81,11 @@ func TestUploadResumesAFileLargerThanTheCache(t *testing.T) {
 		m, data := newMachine(t, hub, cache.MinLimit), generateBytes(1, 10<<20)
 		draft := stageWhileCut(t, hub, m, data)
 		for _, ignoreStored := range []bool{false, true} {
-			var callCount atomic.Int64
-			hub.intercept(func(context.Context, packstore.PriorityFunc) error {
-				if callCount.Add(1) > 7 {
-					time.Sleep(4 * time.Second)
-					return packstore.ErrUnavailable
-				}
-				return nil
-			})
+			hub.refusedBytes.Store(new(data[7<<20:]))
 			_, err := m.Upload(draft, &content.Transfer{IgnoreStored: ignoreStored})
 			require.ErrorIs(t, err, content.ErrUnavailable)
 			time.Sleep(time.Minute)
-			hub.heal()
+			hub.refusedBytes.Store(nil)
 			root := must(m.Upload(draft, &content.Transfer{IgnoreStored: ignoreStored}))
 			require.Less(t, hub.bytesUp.Swap(0), int64(len(data)+3<<20), "starting again would send 7 MiB twice")
 			requireDraft(t, newMachine(t, hub, cache.MinLimit), content.NewDraft(root), data)

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -139,4 +140,31 @@ func TestWriterWithoutAStandbyStaysBehindTheLinkAfterADisturbance(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestNoWriterWithoutAStandbyWaitsForAWholeOutageOfTheStore(t *testing.T) {
+	const fileBytes, writeBytes, failureDelay = 30 << 20, 1 << 20, 6 * time.Second
+	const writeCount = fileBytes / writeBytes
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		store := newMachine(t, hub, 0)
+		hub.intercept(func(context.Context, packstore.PriorityFunc) error {
+			time.Sleep(failureDelay)
+			return packstore.ErrUnavailable
+		})
+		var writers sync.WaitGroup
+		durations, startTime := make([]time.Duration, 12), time.Now()
+		for writerIndex := range durations {
+			data, stride := generateBytes(uint64(writerIndex), 2*writeBytes), []int{1, 7, writeCount - 1}[writerIndex%3]
+			writers.Go(func() {
+				target := store.Open(nil)
+				defer target.Close()
+				for index := range writeCount {
+					writeAt(t, target, data[index:index+writeBytes], (index+1)*stride%writeCount*writeBytes)
+				}
+				durations[writerIndex] = time.Since(startTime)
+			})
+		}
+		writers.Wait()
+		require.Less(t, slices.Max(durations), maxPassFailureCount*failureDelay+time.Second, durations)
+	})
 }

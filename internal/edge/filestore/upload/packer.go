@@ -34,6 +34,8 @@ type packer struct {
 	workerSlots chan struct{} // one value for each chunk that is being cut, hashed and encoded
 	sentBytes   atomic.Uint64
 	storeTime   storeTime
+	// failedRoundCount is the length of the present chain of failed packs, of which each was sent after the previous had failed.
+	failedRoundCount atomic.Int64
 
 	mutex    sync.Mutex // also guards every pack until it is sealed, and its waiters afterwards
 	inFlight map[chunk.Hash]packedChunk
@@ -201,6 +203,7 @@ func (p *packer) send(sealed *pack) error {
 		chunks[index] = next.encoded
 	}
 	ctx := packstore.WithSendHook(p.config.Tasks.Context(), sealed.progress.markSent)
+	failedRoundCount := p.failedRoundCount.Load()
 	err := p.config.Packs.PutPack(ctx, sealed.id, chunks, sealed.priority.get)
 	if errors.Is(err, packstore.ErrNotFound) { // the hub lacks the base of a delta
 		chunks = slices.Clone(chunks)
@@ -210,8 +213,10 @@ func (p *packer) send(sealed *pack) error {
 		err = p.config.Packs.PutPack(ctx, sealed.id, chunks, sealed.priority.get)
 	}
 	if p.storeTime.addSample(sealed.progress, p.config.EstimateLink().RoundTrip, err); err != nil {
+		p.failedRoundCount.CompareAndSwap(failedRoundCount, failedRoundCount+1)
 		return fmt.Errorf("%w: put pack %s of %d bytes: %w", content.ErrUnavailable, sealed.id, sealed.size, err)
 	}
+	p.failedRoundCount.Store(0)
 	for _, next := range sealed.chunks {
 		p.sentBytes.Add(uint64(len(next.encoded.Data)))
 		p.config.Fetcher.PutLocal(next.ref, next.data, next.sketch, cache.Uploader)

@@ -99,6 +99,9 @@ func (u *Uploader) StartEarly(pass EarlyPass) (waitUntilDurable func() error, er
 // CountSentBytes returns the encoded size of all chunks that the hub has stored.
 func (u *Uploader) CountSentBytes() uint64 { return u.packer.sentBytes.Load() }
 
+// CountFailedRounds returns how many times in a row the hub has failed to store packs, of any files. Packs that were in flight together count once.
+func (u *Uploader) CountFailedRounds() int { return int(u.packer.failedRoundCount.Load()) }
+
 func (u *Uploader) newUpload(state extent.View, lineageID string, transfer *content.Transfer) *upload {
 	created := &upload{
 		config: u.config, packer: u.packer, newChunks: u.newChunks,
