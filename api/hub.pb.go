@@ -1367,7 +1367,8 @@ type OpenSessionResponse struct {
 	// The session may have expired at a lost hub. It gets no term and commits nothing until it is opened again after
 	// the wait and its office's resynchronization, which gives each of its leases a new fence.
 	HasUnconfirmedFences bool      `protobuf:"varint,56,opt,name=has_unconfirmed_fences,json=hasUnconfirmedFences,proto3" json:"has_unconfirmed_fences,omitempty"`
-	WasExpired           bool      `protobuf:"varint,7,opt,name=was_expired,json=wasExpired,proto3" json:"was_expired,omitempty"` // the lease session had expired before this call
+	WasExpired           bool      `protobuf:"varint,7,opt,name=was_expired,json=wasExpired,proto3" json:"was_expired,omitempty"`                             // the lease session had expired before this call
+	AcceptsStagedSaves   bool      `protobuf:"varint,162,opt,name=accepts_staged_saves,json=acceptsStagedSaves,proto3" json:"accepts_staged_saves,omitempty"` // the log has a command of control version 6, so a staged save prevents no rollback of the hub
 	Clock                *HubClock `protobuf:"bytes,80,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1497,6 +1498,13 @@ func (x *OpenSessionResponse) GetHasUnconfirmedFences() bool {
 func (x *OpenSessionResponse) GetWasExpired() bool {
 	if x != nil {
 		return x.WasExpired
+	}
+	return false
+}
+
+func (x *OpenSessionResponse) GetAcceptsStagedSaves() bool {
+	if x != nil {
+		return x.AcceptsStagedSaves
 	}
 	return false
 }
@@ -3290,6 +3298,7 @@ func (x *SavePart) GetIndex() uint32 {
 //
 // Meanwhile the directories of the save have marks (see namespace.SaveMarkPrefix), and no lease in them is revoked.
 // The save ends without any effect if the session has lost a lease since revocation_cursors, or if the first part changes no head.
+// It also ends at a part that the hub refuses as invalid.
 type DecideSaveRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	SaveId            string                 `protobuf:"bytes,1,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
@@ -3361,6 +3370,7 @@ func (x *DecideSaveRequest) GetRevocationCursors() []uint64 {
 type DecideSaveResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CommittedCount uint32                 `protobuf:"varint,1,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // the first parts that have an outcome, which their commits return
+	Refusal        string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`                                      // why the next part can never commit, if so
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3400,6 +3410,13 @@ func (x *DecideSaveResponse) GetCommittedCount() uint32 {
 		return x.CommittedCount
 	}
 	return 0
+}
+
+func (x *DecideSaveResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // CopyLimit is one of the PathLimits of a save in the directory with directory_id, which the path of that directory no longer enforces.
@@ -6662,7 +6679,7 @@ const file_hub_proto_rawDesc = "" +
 	"\bHubClock\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\x80\x05\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xb3\x05\n" +
 	"\x13OpenSessionResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -6683,7 +6700,8 @@ const file_hub_proto_rawDesc = "" +
 	"epochStart\x124\n" +
 	"\x16has_unconfirmed_fences\x188 \x01(\bR\x14hasUnconfirmedFences\x12\x1f\n" +
 	"\vwas_expired\x18\a \x01(\bR\n" +
-	"wasExpired\x12'\n" +
+	"wasExpired\x121\n" +
+	"\x14accepts_staged_saves\x18\xa2\x01 \x01(\bR\x12acceptsStagedSaves\x12'\n" +
 	"\x05clock\x18P \x01(\v2\x11.leasefs.HubClockR\x05clockJ\x04\b3\x104J\x04\b6\x107J\x04\b9\x10:\"w\n" +
 	"\x0eReclaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
@@ -6845,9 +6863,10 @@ const file_hub_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x12-\n" +
-	"\x12revocation_cursors\x18\x04 \x03(\x04R\x11revocationCursors\"=\n" +
+	"\x12revocation_cursors\x18\x04 \x03(\x04R\x11revocationCursors\"W\n" +
 	"\x12DecideSaveResponse\x12'\n" +
-	"\x0fcommitted_count\x18\x01 \x01(\rR\x0ecommittedCount\"T\n" +
+	"\x0fcommitted_count\x18\x01 \x01(\rR\x0ecommittedCount\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +

@@ -1397,6 +1397,7 @@ type SaveStep struct {
 	DirectoryIds   []string               `protobuf:"bytes,2,rep,name=directory_ids,json=directoryIds,proto3" json:"directory_ids,omitempty"` // those of this shard
 	IsEnd          bool                   `protobuf:"varint,3,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
 	CommittedCount uint32                 `protobuf:"varint,4,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // with is_end
+	Refusal        string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`                                      // likewise
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1457,6 +1458,13 @@ func (x *SaveStep) GetCommittedCount() uint32 {
 		return x.CommittedCount
 	}
 	return 0
+}
+
+func (x *SaveStep) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // ShardRecord holds a shard's counters.
@@ -2126,6 +2134,7 @@ type OutcomeRecord struct {
 	Copies         []*Key                 `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
 	AppliedWhole   bool                   `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"`         // see CommitResponse
 	CommittedCount uint32                 `protobuf:"varint,160,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"` // of a save in parts; see DecideSaveResponse
+	Refusal        string                 `protobuf:"bytes,161,opt,name=refusal,proto3" json:"refusal,omitempty"`                                      // likewise
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2186,6 +2195,13 @@ func (x *OutcomeRecord) GetCommittedCount() uint32 {
 		return x.CommittedCount
 	}
 	return 0
+}
+
+func (x *OutcomeRecord) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // EditRecord belongs to one (edit session, key).
@@ -2734,12 +2750,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x15collection_generation\x18\x05 \x01(\x04R\x14collectionGeneration\x120\n" +
 	"\trequester\x18\x06 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
 	"\x12revocation_cursors\x18\a \x03(\x04R\x11revocationCursors\x12!\n" +
-	"\x04user\x18\b \x01(\v2\r.leasefs.UserR\x04user\"\x98\x01\n" +
+	"\x04user\x18\b \x01(\v2\r.leasefs.UserR\x04user\"\xb2\x01\n" +
 	"\bSaveStep\x12'\n" +
 	"\x04save\x18\x01 \x01(\v2\x13.leasefs.StagedSaveR\x04save\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\tR\fdirectoryIds\x12\x15\n" +
 	"\x06is_end\x18\x03 \x01(\bR\x05isEnd\x12'\n" +
-	"\x0fcommitted_count\x18\x04 \x01(\rR\x0ecommittedCount\"\x81\x06\n" +
+	"\x0fcommitted_count\x18\x04 \x01(\rR\x0ecommittedCount\x12\x18\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\x81\x06\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2805,12 +2822,13 @@ const file_shard_proto_rawDesc = "" +
 	"never_head\x18\x02 \x01(\bR\tneverHead\"6\n" +
 	"\n" +
 	"FeedRecord\x12(\n" +
-	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\"\xa0\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x0e.leasefs.EntryR\aentries\"\xbb\x01\n" +
 	"\rOutcomeRecord\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12$\n" +
 	"\x06copies\x18\x02 \x03(\v2\f.leasefs.KeyR\x06copies\x12#\n" +
 	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\x12(\n" +
-	"\x0fcommitted_count\x18\xa0\x01 \x01(\rR\x0ecommittedCount\"\xfb\x01\n" +
+	"\x0fcommitted_count\x18\xa0\x01 \x01(\rR\x0ecommittedCount\x12\x19\n" +
+	"\arefusal\x18\xa1\x01 \x01(\tR\arefusal\"\xfb\x01\n" +
 	"\n" +
 	"EditRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -26,7 +26,7 @@ func (s *Store) AwaitArchive(ctx context.Context, shardCount uint32) error {
 
 // CloseForWriting returns once the commits since OpenForWriting are archived.
 func (s *Store) CloseForWriting(ctx context.Context) error {
-	return s.AwaitArchive(ctx, uint32(len(s.generations)))
+	return s.AwaitArchive(ctx, uint32(len(s.sessions)))
 }
 
 // AwaitArchive is Store.AwaitArchive on a connection of its own, for timeout at most.

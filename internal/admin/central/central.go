@@ -27,7 +27,7 @@ const (
 	callTimeout   = 40 * time.Second
 	retryTimeout  = time.Minute
 	retryInterval = 200 * time.Millisecond
-	// controlVersion is the oldest that has every field which a Store sends. A newer one in the log would prevent a rollback of the hub.
+	// controlVersion is the oldest that has every field which a Store sends, except for a large set. A newer one in the log would prevent a rollback of the hub.
 	controlVersion = 1
 	pageEntries    = 4096
 	// activityReportTerm outlasts the responses of the shards in which no office is active.
@@ -47,8 +47,8 @@ type Store struct {
 	// officeActivityTime is when a shard last reported an active office.
 	officeActivityTime atomic.Pointer[time.Time]
 
-	mutex       sync.Mutex
-	generations []uint64 // of the lease session in each shard; nil until OpenForWriting
+	mutex    sync.Mutex
+	sessions []*api.OpenSessionResponse // the last one of each shard; nil until OpenForWriting
 }
 
 // New returns a Store that can read.
@@ -56,8 +56,12 @@ func New(hub control.Caller, packs Packs) *Store { return &Store{hub: hub, packs
 
 // call repeats an idempotent request across hub failures.
 func (s *Store) call(ctx context.Context, request *api.HubRequest) (*api.HubResponse, error) {
+	return s.callWithVersion(ctx, request, controlVersion)
+}
+
+func (s *Store) callWithVersion(ctx context.Context, request *api.HubRequest, version uint32) (*api.HubResponse, error) {
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryInterval) {
-		response, err := control.Call(s.hub, &api.HubRequest{FormatVersion: controlVersion, Epoch: 1, LeaseSessionId: Office, Body: request.GetBody()}, callTimeout)
+		response, err := control.Call(s.hub, &api.HubRequest{FormatVersion: version, Epoch: 1, LeaseSessionId: Office, Body: request.GetBody()}, callTimeout)
 		if response.GetHasActiveOffice() {
 			now := time.Now()
 			s.officeActivityTime.Store(&now)

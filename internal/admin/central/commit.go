@@ -45,8 +45,8 @@ func (s *Store) OpenForWriting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.generations = make([]uint64, response.GetDescribe().GetShardCount())
-	for shard := range uint32(len(s.generations)) {
+	s.sessions = make([]*api.OpenSessionResponse, response.GetDescribe().GetShardCount())
+	for shard := range uint32(len(s.sessions)) {
 		opened, err := s.openSession(ctx, shard)
 		if err == nil {
 			err = s.release(ctx, opened.GetLeases())
@@ -61,8 +61,22 @@ func (s *Store) OpenForWriting(ctx context.Context) error {
 func (s *Store) openSession(ctx context.Context, shard uint32) (*api.OpenSessionResponse, error) {
 	request := &api.OpenSessionRequest{Shard: shard, ListLeases: true}
 	response, err := s.call(ctx, &api.HubRequest{Body: &api.HubRequest_OpenSession{OpenSession: request}})
-	s.generations[shard] = response.GetOpenSession().GetGeneration()
+	s.sessions[shard] = response.GetOpenSession()
 	return response.GetOpenSession(), err
+}
+
+// reopenSessions learns of all revocations.
+func (s *Store) reopenSessions(ctx context.Context) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard := 0; shard < len(s.sessions) && err == nil; shard++ {
+		_, err = s.openSession(ctx, uint32(shard))
+	}
+	return err
+}
+
+func (s *Store) selectShard(key *api.Key) uint32 {
+	return namespace.SelectShard(key.GetDirectoryId(), uint32(len(s.sessions)))
 }
 
 // getGeneration returns the shard's generation, after reviving the session if the generation is inactive.
@@ -70,11 +84,11 @@ func (s *Store) openSession(ctx context.Context, shard uint32) (*api.OpenSession
 func (s *Store) getGeneration(ctx context.Context, directoryID string, inactive uint64) (generation uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shard := namespace.SelectShard(directoryID, uint32(len(s.generations)))
-	if s.generations[shard] == inactive {
+	shard := namespace.SelectShard(directoryID, uint32(len(s.sessions)))
+	if s.sessions[shard].GetGeneration() == inactive {
 		_, err = s.openSession(ctx, shard)
 	}
-	return s.generations[shard], err
+	return s.sessions[shard].GetGeneration(), err
 }
 
 // acquire returns the grants of key and of those of optionalNames that are free.
@@ -96,7 +110,7 @@ func (s *Store) acquire(ctx context.Context, key namespace.Key, optionalNames []
 }
 
 func (s *Store) release(ctx context.Context, grants []*api.Grant) error {
-	for part := range slices.Chunk(grants, namespace.MaxGroupMutations) {
+	for _, part := range splitRuns(grants, namespace.MaxGroupMutations, func(grant *api.Grant) uint32 { return s.selectShard(grant.GetKey()) }) {
 		request := &api.ReleaseRequest{}
 		for _, grant := range part {
 			request.Leases = append(request.Leases, &api.LeaseRelease{Key: grant.GetKey(), Fence: grant.GetFence()})
@@ -108,18 +122,23 @@ func (s *Store) release(ctx context.Context, grants []*api.Grant) error {
 	return nil
 }
 
-// Commit applies changes of one directory, in groups of namespace.MaxGroupMutations. It holds the leases on all members of
+// Commit applies changes of one directory, or of one document directory and those beneath it. It holds the leases on all members of
 // a set before it changes one. A change that cannot be applied gets an Err; the returned error means that the hub has failed.
 func (s *Store) Commit(ctx context.Context, changes []*Change) error {
 	for remaining := slices.Clone(changes); len(remaining) > 0; {
-		grants, isBusy, err := s.acquireAll(ctx, remaining)
+		var grants []*api.Grant
+		plan, err := s.planSave(ctx, remaining) // offices also take the lease of a set before those of its members
+		isBusy := remaining[0].Err != nil
+		if err == nil && !isBusy {
+			grants, isBusy, err = s.acquireAll(ctx, remaining)
+		}
 		if isBusy {
 			FailSets(remaining)
 			remaining = slices.DeleteFunc(remaining, func(change *Change) bool { return change.Err != nil })
 		} else if err == nil {
-			remaining, err = s.commitGranted(ctx, remaining, grants)
+			remaining, err = s.commitGranted(ctx, remaining, grants, plan)
 		}
-		if err = errors.Join(err, s.release(ctx, grants)); err != nil {
+		if err = errors.Join(err, s.release(ctx, append(grants, plan.setGrants...))); err != nil {
 			return err
 		}
 	}
@@ -129,7 +148,7 @@ func (s *Store) Commit(ctx context.Context, changes []*Change) error {
 // acquireAll returns the grants of the first of changes, and of at least those others that are free.
 // It stops at a name that is in use, and sets the Err of its change.
 func (s *Store) acquireAll(ctx context.Context, changes []*Change) (grants []*api.Grant, isBusy bool, err error) {
-	for part := range slices.Chunk(changes, namespace.MaxGroupMutations) {
+	for _, part := range splitRuns(changes, namespace.MaxGroupMutations, func(change *Change) string { return change.Key.DirectoryID }) {
 		var optionalNames []string
 		for _, change := range part[1:] {
 			optionalNames = append(optionalNames, change.Key.Name)
@@ -147,23 +166,23 @@ func (s *Store) acquireAll(ctx context.Context, changes []*Change) (grants []*ap
 }
 
 // commitGranted applies the changes whose sets grants cover, and returns the others, first those without a grant.
-func (s *Store) commitGranted(ctx context.Context, changes []*Change, grants []*api.Grant) (remaining []*Change, err error) {
-	grantsByName := map[string]*api.Grant{}
+func (s *Store) commitGranted(ctx context.Context, changes []*Change, grants []*api.Grant, plan *savePlan) (remaining []*Change, err error) {
+	grantsByKey := map[namespace.Key]*api.Grant{}
 	for _, grant := range grants {
-		grantsByName[grant.GetKey().GetName()] = grant
+		grantsByKey[namespace.DecodeKey(grant.GetKey())] = grant
 	}
 	isIncomplete := map[namespace.SetID]bool{}
 	for _, change := range changes {
-		if grantsByName[change.Key.Name] == nil {
+		if grantsByKey[change.Key] == nil {
 			remaining, isIncomplete[change.Set] = append(remaining, change), change.Set.DirectoryID != ""
 		}
 	}
-	mutations, isListed := map[*Change]*api.Mutation{}, map[string]bool{}
+	mutations, isListed := map[*Change]*api.Mutation{}, map[namespace.Key]bool{}
 	for _, change := range changes {
-		isListed[change.Key.Name] = true
+		isListed[change.Key] = true
 	}
 	for _, change := range changes {
-		grant := grantsByName[change.Key.Name]
+		grant := grantsByKey[change.Key]
 		isDeleted, err := s.isDeletedByOffice(ctx, grant.GetEntry())
 		if err != nil {
 			return nil, err
@@ -198,14 +217,10 @@ func (s *Store) commitGranted(ctx context.Context, changes []*Change, grants []*
 			accepted = append(accepted, mutations[change])
 		}
 	}
-	for group := range slices.Chunk(accepted, namespace.MaxGroupMutations) {
-		response, err := s.call(ctx, &api.HubRequest{Body: &api.HubRequest_Commit{Commit: &api.CommitRequest{OperationId: generateID(), Mutations: group}}})
-		if response.GetCommit().GetRejected() {
-			err = errors.New("the hub rejected a commit; is another import running?")
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := s.commitMutations(ctx, accepted, plan); errors.Is(err, errSaveOutdated) {
+		return slices.DeleteFunc(changes, func(change *Change) bool { return change.Err != nil }), s.reopenSessions(ctx)
+	} else if err != nil {
+		return nil, err
 	}
 	return remaining, nil
 }

@@ -15,13 +15,13 @@ func NewMemberError(name string) error {
 
 // checkJournals sets the Err of a change that would replace or remove a database beside a journal whose name is not in isListed.
 // An office commits a journal at the latest when it returns the lease on the database, so the caller must hold that.
-func (s *Store) checkJournals(ctx context.Context, change *Change, isListed map[string]bool) error {
+func (s *Store) checkJournals(ctx context.Context, change *Change, isListed map[namespace.Key]bool) error {
 	if change.Base.GetInode().GetKind() != api.Kind_KIND_FILE || namespace.IsJournalName(change.Key.Name) {
 		return nil
 	}
 	for _, name := range namespace.ListJournalNames(change.Key.Name) {
 		key := namespace.Key{DirectoryID: change.Key.DirectoryID, Name: name}
-		if isListed[name] || !change.Set.Contains(key) || namespace.IsSharedMemoryName(name) || namespace.ValidateName(name) != nil {
+		if isListed[key] || !change.Set.Contains(key) || namespace.IsSharedMemoryName(name) || namespace.ValidateName(name) != nil {
 			continue
 		}
 		journal, err := s.Lookup(ctx, key)
@@ -51,12 +51,12 @@ func FailSets(changes []*Change) {
 }
 
 // SplitChanges cuts elements, in which the members of a set are adjacent, into parts of at most namespace.MaxGroupMutations.
-// A part ends once isFull accepts it. A larger set is a part by itself, and is cut only above namespace.MaxSetMembers.
+// A part ends once isFull accepts it. A larger set is a part by itself.
 func SplitChanges[T any](elements []T, getChange func(T) *Change, isFull func(part []T) bool) (parts [][]T) {
 	start := 0
 	for index := 0; index < len(elements); {
 		end, set := index+1, getChange(elements[index]).Set
-		for set.DirectoryID != "" && end < len(elements) && end-index < namespace.MaxSetMembers && getChange(elements[end]).Set == set {
+		for set.DirectoryID != "" && end < len(elements) && getChange(elements[end]).Set == set {
 			end++
 		}
 		if end-start > namespace.MaxGroupMutations && index > start {

@@ -2,9 +2,7 @@ package migration
 
 import (
 	"cmp"
-	"maps"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"leasefs/api"
@@ -107,44 +105,6 @@ func (i *importer) checkDocumentTree(document *documentImport, directory *api.In
 		if err == nil && document.reason == nil && namespace.IsDirectory(entry.GetInode()) {
 			err = i.checkDocumentTree(document, entry.GetInode())
 		}
-	}
-	return err
-}
-
-// commitDirectories commits changes, which are of one directory or of one document. It checks all directories before it changes one.
-func (i *importer) commitDirectories(changes []*central.Change) error {
-	byDirectory := map[string][]*central.Change{}
-	for _, change := range changes {
-		byDirectory[change.Key.DirectoryID] = append(byDirectory[change.Key.DirectoryID], change)
-	}
-	directoryIDs := slices.Sorted(maps.Keys(byDirectory))
-	for _, directoryID := range directoryIDs[min(1, len(directoryIDs)):] {
-		if err := i.checkChanges(byDirectory[directoryID]); err != nil {
-			return err
-		}
-	}
-	var failed []*central.Change
-	for _, directoryID := range directoryIDs {
-		failed = slices.DeleteFunc(append(failed[:0], changes...), func(change *central.Change) bool { return change.Err == nil })
-		if len(failed) > 0 {
-			central.FailSets(append(failed, byDirectory[directoryID]...))
-		} else if err := i.pacer.commitChanges(byDirectory[directoryID]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkChanges sets the Err that a commit of changes would set.
-func (i *importer) checkChanges(changes []*central.Change) error {
-	checks := make([]*central.Change, len(changes))
-	for index, change := range changes {
-		checks[index] = new(*change)
-		checks[index].IsUnchanged = true
-	}
-	err := i.pacer.commitChanges(checks)
-	for index, check := range checks {
-		changes[index].Err = check.Err
 	}
 	return err
 }

@@ -301,7 +301,7 @@ func (i *importer) importBatch(batch []*item) error {
 	}
 	central.FailSets(changes)
 	changes = slices.DeleteFunc(changes, func(change *central.Change) bool { return change.Err != nil })
-	if err := i.commitDirectories(changes); err != nil {
+	if err := i.pacer.commitChanges(changes); err != nil {
 		return fmt.Errorf("commit the names of %q: %w", filepath.Dir(batch[0].path), err)
 	}
 	var directories []*item

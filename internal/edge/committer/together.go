@@ -157,11 +157,15 @@ func isDependent(record *oplog.Record) bool {
 // collectGroups returns group and the open groups of its sets and of otherSets that can commit, and whether one is awaited that cannot.
 func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.SetID, now time.Duration) (together []*oplog.Group, isIncomplete bool) {
 	together = []*oplog.Group{group}
-	isCollected := map[*oplog.Group]bool{group: true}
+	isCollected, isSetCollected := map[*oplog.Group]bool{group: true}, map[namespace.SetID]bool{}
 	// The first pass takes every group of otherSets, whatever their number.
 	for index := 0; index < len(together) && len(together) < namespace.MaxGroupMutations; index, otherSets = index+1, nil {
 		for _, id := range slices.Concat(together[index].Sets, otherSets) {
-			for _, other := range d.log.ListOpenGroups(id) {
+			if isSetCollected[id] {
+				continue
+			}
+			open := d.log.ListOpenGroups(id)
+			for _, other := range open {
 				switch {
 				case isCollected[other]:
 				case !d.hasDeferredStep(other):
@@ -176,6 +180,7 @@ func (d *Dispatcher) collectGroups(group *oplog.Group, otherSets []namespace.Set
 					isIncomplete = isIncomplete || now-getAppendTime(other) < maxSetDelay
 				}
 			}
+			isSetCollected[id] = !slices.ContainsFunc(open, func(other *oplog.Group) bool { return !isCollected[other] })
 		}
 	}
 	return together, isIncomplete

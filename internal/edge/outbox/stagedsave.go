@@ -158,7 +158,9 @@ func (c *Committer) attemptSave(groups []*oplog.Group, leaseKey namespace.Key) (
 		return groups[0], err
 	}
 	committedCount := response.GetDecideSave().GetCommittedCount()
-	if committedCount == 0 {
+	if refusal := response.GetDecideSave().GetRefusal(); committedCount == 0 && refusal != "" {
+		return groups[0], &control.Error{HubError: &api.HubError{Code: api.HubError_INVALID, Message: refusal}}
+	} else if committedCount == 0 {
 		return groups[0], filesystem.ErrUnavailable // the office has yet to learn of a revocation
 	}
 	for _, part := range parts[:committedCount] {

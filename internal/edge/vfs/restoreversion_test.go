@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/committer"
 )
 
 // makeConflict returns the conflict of plan.dwg, whose original has "second" and whose copy has "first".
@@ -76,7 +78,8 @@ func TestLargeResolutionRemovesTheCopyOnlyAfterEveryOriginalIsReplaced(t *testin
 		runCluster(t, func(f *testCluster) {
 			first, second, conflict := f.makeConflict()
 			var replacements []filesystem.Replacement
-			inode := f.listVersions(conflict.Copy)[0].Inode
+			inode := proto.CloneOf(f.listVersions(conflict.Copy)[0].Inode)
+			inode.Xattrs = []*api.Xattr{{Name: "user.a", Value: make([]byte, committer.MaxMutationBytes/namespace.MaxGroupMutations)}}
 			for index := range namespace.MaxGroupMutations + 1 {
 				name := fmt.Sprintf("sheet%d.txt", index)
 				first.write(name, "original")
@@ -146,5 +149,31 @@ func TestRenameLinksTheHistoriesOfBothNames(t *testing.T) {
 		require.Equal(t, destination, namespace.DecodeKey(before[0].RenamedTo))
 		require.Equal(t, source, namespace.DecodeKey(after[0].Inode.Origin.Key))
 		require.Greater(t, after[0].VersionNumber, before[1].VersionNumber)
+	})
+}
+
+func TestResolutionThatExceedsAnOrdinaryGroupIsOneCommit(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		first, _, conflict := f.makeConflict()
+		replacements, expected := []filesystem.Replacement{newCopyRemoval(conflict)}, map[string]string{}
+		inode := f.listVersions(conflict.Copy)[0].Inode
+		for index := range namespace.MaxGroupMutations + 1 {
+			name := fmt.Sprintf("scan.%03d", index)
+			first.write(name, "original")
+			replacements, expected[name] = append(replacements, filesystem.Replacement{Parent: filesystem.RootNode, Name: name, Inode: inode}), "first"
+		}
+		f.waitUntilConverged()
+		commitCount := 0
+		first.DelayRequest = func(request *api.HubRequest) time.Duration {
+			if isCommit(request) {
+				commitCount++
+			}
+			return 0
+		}
+		require.NoError(t, first.fs.ReplaceFiles(first.caller, replacements...))
+		require.Equal(t, 1, commitCount)
+		f.waitUntilConverged()
+		require.Subset(t, f.perth.as(2).readTree(""), expected)
 	})
 }

@@ -3,6 +3,7 @@ package vfs_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -255,5 +256,39 @@ func TestSaveOutlastsTheRemovalOfADirectoryThatAnExpiredOfficeHasLeased(t *testi
 		alice.write("Site.gdb/b", "new")
 		f.requireSets(map[string]string{"Site.gdb/a": "new", "Site.gdb/b": "new"})
 		require.Equal(t, []int{3}, *sizes)
+	})
+}
+
+// The hub adds the ancestors of each directory to a tree, which here makes the first part larger than a log entry.
+func TestSaveThatTheHubCanNeverCommitLeavesItsSetUnlocked(t *testing.T) {
+	t.Parallel()
+	paths := []string{"Site.gdb/t", "Site.gdb/d0/t", "Site.gdb/d1/t"}
+	runWithFiles(t, paths[:1], func(f *testCluster, alice, bob user) {
+		for index := range namespace.MaxDocumentDirectories { // the office describes only these
+			alice.mkdir(fmt.Sprint("Site.gdb/d", index))
+		}
+		directory := "Site.gdb/z"
+		for range 25 {
+			bob.mkdir(directory)
+			for _, name := range []string{"user.a", "user.b", "user.c", "user.d"} {
+				require.NoError(t, bob.fs.SetXattr(bob.caller, bob.stat(directory).Node, name, make([]byte, 60000), filesystem.XattrSet))
+			}
+			directory += "/z"
+		}
+		f.world.Sleep(10 * time.Second)
+		alice.rewrite("old", paths...)
+		f.world.Sleep(10 * time.Second)
+		f.leeds.IsCut = true
+		alice.rewrite("new", paths...)
+		f.cutUntilRegrant()
+		bob.close(bob.openAll(paths[1])[0])
+		f.cutAfter(func(request *api.HubRequest) bool { return request.GetDecideSave() != nil })
+		f.cutUntilRegrant()
+		bob.close(bob.openAll(paths[1])[0])
+		f.leeds.IsCut = false
+		f.world.Sleep(time.Minute)
+		tree := bob.readTree("")
+		require.Subset(t, tree, map[string]string{paths[0]: "old", paths[1]: "old", paths[2]: "old"})
+		require.ElementsMatch(t, []string{"old", "old", "old", "new", "new", "new"}, slices.Collect(maps.Values(tree)))
 	})
 }

@@ -66,7 +66,7 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		response.Revocations = view.Leases().ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.Offices().GetRestorePosition()
-		response.EpochStart = view.Offices().GetEpochStart()
+		response.EpochStart, response.AcceptsStagedSaves = view.Offices().GetEpochStart(), view.Saves().HasVersion6Log()
 		if response.MustResynchronize = view.Offices().MustResynchronize(c.holder.Office); request.ListLeases || response.MustResynchronize {
 			response.Leases = view.Leases().ListGrants(c.holder)
 		}

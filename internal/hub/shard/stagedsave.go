@@ -30,7 +30,7 @@ func (r *saveRunner) decideSave(c *call, request *api.DecideSaveRequest) (*api.D
 		err := c.readState(func(view state.View) { outcome = view.GetOutcome(c.holder.Office, request.SaveId) })
 		return outcome == nil && err == nil, err
 	})
-	return &api.DecideSaveResponse{CommittedCount: outcome.GetCommittedCount()}, err
+	return &api.DecideSaveResponse{CommittedCount: outcome.GetCommittedCount(), Refusal: outcome.GetRefusal()}, err
 }
 
 // advanceSave returns once the archive has step, and the connected offices have its marks.
@@ -63,6 +63,7 @@ type saveRun struct {
 	save         *api.StagedSave
 	leaseKey     namespace.Key
 	directoryIDs map[uint32][]string // by shard
+	refusal      string              // see api.DecideSaveResponse
 }
 
 // retryStep repeats step until it succeeds. It returns false if the term ends first.
@@ -73,7 +74,7 @@ func (r *saveRun) retryStep(step func(*call) *api.HubError) bool {
 			return true
 		}
 		if err.Code != api.HubError_UNAVAILABLE {
-			r.Logger.Error("a save in parts cannot continue; its set stays locked", "name", r.leaseKey.String(), "code", err.Code, "cause", err.Message)
+			r.Logger.Error("a step of a save in parts has failed, and is repeated", "name", r.leaseKey.String(), "code", err.Code, "cause", err.Message)
 		}
 		if !r.sleepWhileLeading(resolveInterval) {
 			return false
@@ -110,7 +111,7 @@ func (r *saveRun) listDirectories(c *call) *api.HubError {
 
 func (r *saveRun) sendSteps(c *call, shards []uint32, isEnd bool, committedCount uint32) *api.HubError {
 	_, err := c.callShards(shards, func(shard uint32) *api.ForwardRequest {
-		step := &api.SaveStep{Save: r.save, DirectoryIds: r.directoryIDs[shard], IsEnd: isEnd, CommittedCount: committedCount}
+		step := &api.SaveStep{Save: r.save, DirectoryIds: r.directoryIDs[shard], IsEnd: isEnd, CommittedCount: committedCount, Refusal: r.refusal}
 		return &api.ForwardRequest{Body: &api.ForwardRequest_AdvanceSave{AdvanceSave: step}}
 	})
 	return err
@@ -134,11 +135,13 @@ func (r *saveRun) commitParts() (committedCount uint32, isEnded bool) {
 			part, err := r.readPart(committedCount)
 			switch {
 			case err != nil:
-			case committedCount == 0:
-				hasEffect, err = r.commitFirstPart(c, part)
-			case hasEffect:
-				part.MustTakeEffect = true
-				_, err = commitPart(c, part)
+			case committedCount == 0 || hasEffect:
+				part.MustTakeEffect = committedCount > 0
+				var heads []*api.Entry
+				if heads, err = r.commitOrRefuse(c, part); err == nil && committedCount == 0 && heads != nil {
+					hasEffect, err = r.hasChangedMember(c, part, heads)
+				}
+				hasOutcome = heads != nil
 			default:
 				hasOutcome, err = findOutcome(c, part)
 			}
@@ -162,13 +165,35 @@ func commitPart(c *call, part *api.CommitRequest) (*api.CommitResponse, *api.Hub
 	return response.GetResponse().GetCommit(), err
 }
 
-// commitFirstPart reports whether the office has changed one of the names of part, other than a companion, since its directory
-// was marked. After a change of leader, that may also be the work of a later part.
-func (r *saveRun) commitFirstPart(c *call, part *api.CommitRequest) (hasEffect bool, err *api.HubError) {
-	outcome, err := commitPart(c, part)
-	if err != nil {
-		return false, err
+// commitOrRefuse returns the heads of the names of part once that has an outcome. It returns none, and sets r.refusal, if part can never commit.
+//
+// A staged part is valid and fits in the log, but the trees of its sets may not. A part that must take effect does without them.
+func (r *saveRun) commitOrRefuse(c *call, part *api.CommitRequest) (heads []*api.Entry, err *api.HubError) {
+	outcome, refusal := commitPart(c, part)
+	if isPermanent(refusal) && part.MustTakeEffect {
+		part.FileSets = nil
+		outcome, refusal = commitPart(c, part)
 	}
+	if !isPermanent(refusal) {
+		return outcome.GetEntries(), refusal
+	}
+	r.Logger.Error("the hub refuses a part of a save", "name", r.leaseKey.String(), "code", refusal.Code, "cause", refusal.Message)
+	if hasOutcome, err := findOutcome(c, part); err != nil {
+		return nil, err
+	} else if hasOutcome { // a step after the commit has failed, which the office's own request repeats
+		return collectEntries(c, "", state.ListMutationKeys(part.Mutations))
+	}
+	r.refusal = refusal.Message
+	return nil, nil
+}
+
+func isPermanent(err *api.HubError) bool {
+	return err != nil && err.Code != api.HubError_UNAVAILABLE && err.Code != api.HubError_BUSY
+}
+
+// hasChangedMember reports whether the office has changed one of the names of the first part, other than a companion, since its
+// directory was marked. After a change of leader, that may also be the work of a later part.
+func (r *saveRun) hasChangedMember(c *call, part *api.CommitRequest, heads []*api.Entry) (bool, *api.HubError) {
 	isMember := map[namespace.Key]bool{}
 	var markKeys []namespace.Key
 	for _, mutation := range part.Mutations {
@@ -180,7 +205,7 @@ func (r *saveRun) commitFirstPart(c *call, part *api.CommitRequest) (hasEffect b
 	for _, mark := range marks {
 		markPositions[mark.Key.DirectoryId] = mark.Position
 	}
-	return slices.ContainsFunc(outcome.Entries, func(head *api.Entry) bool {
+	return slices.ContainsFunc(heads, func(head *api.Entry) bool {
 		return isMember[namespace.DecodeKey(head.Key)] && head.User.GetOffice() == c.holder.Office && head.Position > markPositions[head.Key.DirectoryId]
 	}), err
 }

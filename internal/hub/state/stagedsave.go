@@ -39,6 +39,9 @@ func (v SaveView) ListDecided() (saves []*api.StagedSave) {
 	return saves
 }
 
+// HasVersion6Log reports whether a command of the control version that has staged saves has been applied.
+func (v SaveView) HasVersion6Log() bool { return v.getShard().HasNtfsFolding }
+
 func isDecided(save *api.StagedSave) bool { return save.GetRequester() != nil }
 
 func (v SaveView) hasMark(directoryID string) (isFound bool) {
@@ -155,7 +158,7 @@ func (t *saveTable) advanceSave(step *api.SaveStep) *api.HubError {
 		if t.containsDirectory(save.LeaseKey.DirectoryId) {
 			t.deleteSave(save)
 		}
-		t.putOutcome(save.Id, &api.OutcomeRecord{CommittedCount: step.CommittedCount})
+		t.putOutcome(save.Id, &api.OutcomeRecord{CommittedCount: step.CommittedCount, Refusal: step.Refusal})
 		t.result.FinishedID = save.Id
 	case !isMarked:
 		if count, cursor := t.GetSession(t.holder).GetRevocationCount(), save.RevocationCursors[t.machine.Shard]; count != cursor {

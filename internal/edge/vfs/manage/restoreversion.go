@@ -45,10 +45,8 @@ func (m *Manager) ReplaceFiles(caller filesystem.Caller, replacements ...filesys
 			return records
 		}
 		maxRecords := maxRestoredSets
-		if slices.ContainsFunc(names, m.allowsLargeCommit) {
+		if isResolution || slices.ContainsFunc(names, m.allowsLargeCommit) {
 			maxRecords = namespace.MaxDocumentMutations
-		} else if isResolution {
-			maxRecords = namespace.MaxGroupMutations
 		}
 		if !isResolution {
 			return m.monitor.WaitDurable(m.appender.AppendGroups(newRecords(needsRecord), maxRecords))
