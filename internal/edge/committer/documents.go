@@ -13,7 +13,7 @@ import (
 func (d *Dispatcher) indexDocumentSets(group *oplog.Group) {
 	if len(group.Records) > 0 { // a large group changes with each of its saves, and its sets rarely do
 		indexed := d.setsByDocument[namespace.DecodeKey(group.Records[0].Mutation.GetDocumentRoot())]
-		if !slices.ContainsFunc(group.Sets, func(id namespace.SetID) bool { return !slices.Contains(indexed, id) }) {
+		if !slices.ContainsFunc(group.Sets, func(id namespace.SetID) bool { return id.Stem == "" && !slices.Contains(indexed, id) }) {
 			return
 		}
 	}

@@ -17,6 +17,7 @@
 package leaseclient
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -155,11 +156,15 @@ func (t *Table) IsHeld(ref Ref) bool { return t.GetFence(ref.Key) == ref.Fence }
 // IsExcluded reports whether the directory lease leaves out key.
 func (t *Table) IsExcluded(key namespace.Key) bool { return t.exclusions[key.DirectoryID][key.Name] }
 
-// ListExclusions returns the sorted names that the lease on a directory leaves out.
-func (t *Table) ListExclusions(directoryID string) (keys []namespace.Key) {
-	for _, name := range slices.Sorted(maps.Keys(t.exclusions[directoryID])) {
-		keys = append(keys, namespace.Key{DirectoryID: directoryID, Name: name})
+// ListExclusions returns the sorted names that the lease on a directory leaves out, except those whose own lease isSettled accepts.
+func (t *Table) ListExclusions(directoryID string, isSettled func(*Lease) bool) (keys []namespace.Key) {
+	leases := t.nameLeases[directoryID]
+	for name := range t.exclusions[directoryID] {
+		if held := leases[name]; held == nil || !isSettled(held) {
+			keys = append(keys, namespace.Key{DirectoryID: directoryID, Name: name})
+		}
 	}
+	slices.SortFunc(keys, namespace.Key.Compare)
 	return keys
 }
 
@@ -176,6 +181,11 @@ func (t *Table) HoldsExclusions(directoryID string) bool {
 // ListNameLeases returns the name leases of a directory in name order.
 func (t *Table) ListNameLeases(directoryID string) []*Lease {
 	return slices.SortedFunc(maps.Values(t.nameLeases[directoryID]), compareLeases)
+}
+
+// AllNameLeases is ListNameLeases in no order.
+func (t *Table) AllNameLeases(directoryID string) iter.Seq[*Lease] {
+	return maps.Values(t.nameLeases[directoryID])
 }
 
 // LeasedDirectories yields the ID of each directory with a name lease, in no order.

@@ -58,7 +58,9 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	for _, record := range movedRecords {
 		writes = append(writes, record.Encode(record.formatStoreKey()))
 	}
-	l.leaveSets(group, group.Records)
+	if len(deletions) > 0 {
+		l.leaveSets(group, group.Records)
+	}
 	l.markChanged(group)
 	if len(group.Records) == 0 {
 		l.dropGroup(group)

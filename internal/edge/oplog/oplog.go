@@ -21,6 +21,7 @@ package oplog
 import (
 	"container/list"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -253,6 +254,9 @@ func (l *Log) GetLast(key namespace.Key) *Record {
 func (l *Log) ListNames(directoryID string) []string {
 	return slices.Sorted(maps.Keys(l.queues[directoryID]))
 }
+
+// AllNames is ListNames in no order.
+func (l *Log) AllNames(directoryID string) iter.Seq[string] { return maps.Keys(l.queues[directoryID]) }
 
 // GetNewDirectory returns the uncommitted mkdir of a directory, or nil.
 func (l *Log) GetNewDirectory(directoryID string) *Record { return l.newDirectories[directoryID] }

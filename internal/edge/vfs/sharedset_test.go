@@ -417,3 +417,14 @@ func TestLeaseOfASharedSetMovesWithOneCommitAndOneRequest(t *testing.T) {
 		require.Equal(t, []int{1, 1}, []int{commitCount, acquireCount})
 	})
 }
+
+func TestCreatorOfAModelAddsMembersWithoutARoundTripEach(t *testing.T) {
+	runWithModel(t, func(f *testCluster, alice, bob participant) {
+		require.Less(t, f.measure(func() {
+			for index := range 50 {
+				alice.write(fmt.Sprintf("Tower_backup/m%d.rws", index), "new")
+			}
+		}), 3*edgetest.RoundTrip)
+		require.Equal(t, "new", bob.read("Tower_backup/m49.rws"))
+	})
+}

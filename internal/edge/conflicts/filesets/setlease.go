@@ -44,23 +44,46 @@ func (i *Index) ListSetKeys(key namespace.Key) []namespace.Key {
 	return append([]namespace.Key{key}, slices.DeleteFunc(i.listOtherMembers(key), i.edits.HasBranch)...)
 }
 
-// listOtherMembers returns the names in the set of key, except key. Of a directory it returns only those that the office has leased or changed.
-func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
-	keys := edits.ListJournalKeys(key)
-	leaseKey := i.config.Patterns.GetSetRules().GetLeaseKey(key, nil)
-	if siblings := i.config.Patterns.GetSetRules().ListSiblingMembers(leaseKey); len(siblings) > 0 {
-		keys = append(keys, slices.DeleteFunc(append(siblings, leaseKey), func(member namespace.Key) bool { return member == key })...)
+// HasChangedMember reports whether isMatch accepts a name with uncommitted records in the set of leaseKey. It calls isMatch in no fixed order,
+// and takes no time for the members that are only leased.
+func (i *Index) HasChangedMember(leaseKey namespace.Key, isMatch func(namespace.Key) bool) bool {
+	if slices.ContainsFunc(append(i.listOtherSiblings(leaseKey, leaseKey), leaseKey), isMatch) {
+		return true
 	}
 	profile, directoryIDs := i.listMemberDirectories(leaseKey)
 	for _, directoryID := range directoryIDs {
+		for name := range i.log.AllNames(directoryID) {
+			if profile.ContainsChild(name, 0) && isMatch(namespace.Key{DirectoryID: directoryID, Name: name}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listOtherSiblings returns the names in the directory of key that belong to its set, except key.
+func (i *Index) listOtherSiblings(key, leaseKey namespace.Key) []namespace.Key {
+	keys := edits.ListJournalKeys(key)
+	if siblings := i.config.Patterns.GetSetRules().ListSiblingMembers(leaseKey); len(siblings) > 0 {
+		keys = append(keys, slices.DeleteFunc(append(siblings, leaseKey), func(member namespace.Key) bool { return member == key })...)
+	}
+	return keys
+}
+
+// listOtherMembers returns the names in the set of key, except key. Of a directory it returns only those that the office has leased or changed.
+func (i *Index) listOtherMembers(key namespace.Key) []namespace.Key {
+	leaseKey := i.config.Patterns.GetSetRules().GetLeaseKey(key, nil)
+	keys := i.listOtherSiblings(key, leaseKey)
+	profile, directoryIDs := i.listMemberDirectories(leaseKey)
+	for _, directoryID := range directoryIDs {
 		names := map[string]bool{}
-		for _, name := range i.log.ListNames(directoryID) {
+		for name := range i.log.AllNames(directoryID) {
 			names[name] = true
 		}
 		for edited := range i.edits.SelectSessions(editsession.InDirectory(directoryID)) {
 			names[edited.Key().Name] = true
 		}
-		for _, held := range i.leaseTable.ListNameLeases(directoryID) {
+		for held := range i.leaseTable.AllNameLeases(directoryID) {
 			names[held.Key.Name] = true
 		}
 		for _, name := range slices.Sorted(maps.Keys(names)) {

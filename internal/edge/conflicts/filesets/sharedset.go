@@ -49,7 +49,7 @@ func (i *Index) DescribeSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	if _, directoryIDs := i.listMemberDirectories(leaseKey); len(directoryIDs) > 0 {
 		set.DirectoryId, set.DirectorySuffix = directoryIDs[0], profile.DirectorySuffix
 		set.DirectoryFence = i.leaseTable.GetFence(namespace.Key{DirectoryID: set.GetDirectoryId()})
-		for _, held := range i.leaseTable.ListNameLeases(set.GetDirectoryId()) {
+		for held := range i.leaseTable.AllNameLeases(set.GetDirectoryId()) {
 			set.DirectoryFence = max(set.GetDirectoryFence(), held.Fence)
 		}
 	}

@@ -242,7 +242,9 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 				request.ReleasedFence = max(request.GetReleasedFence(), released.Fence)
 			}
 		}
-		request.Then = a.beginMembersRequest(key, request.GetUser())
+		if a.leaseTable.Get(key) == nil {
+			request.Then = a.beginMembersRequest(key, request.GetUser())
+		}
 		resetCount := a.hub.ResetCount()
 		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
 		a.storeCarriedChunks(response.GetAcquire().GetThen())

@@ -10,6 +10,7 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/content"
+	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
 )
 
@@ -21,7 +22,7 @@ const childAcquisitionCount = 128
 // beginMembersRequest returns the AcquireRequest.Then of a request for leaseKey, or nil.
 func (a *Acquirer) beginMembersRequest(leaseKey namespace.Key, user *api.User) *api.AcquireRequest {
 	directory := namespace.Key{DirectoryID: a.sets.FindModelDirectory(leaseKey)}
-	if directory.DirectoryID == "" || a.leaseTable.Get(leaseKey) != nil || a.acquisitions[directory] != nil || a.log.GetNewDirectory(directory.DirectoryID) != nil {
+	if directory.DirectoryID == "" || a.acquisitions[directory] != nil || a.log.GetNewDirectory(directory.DirectoryID) != nil {
 		return nil
 	}
 	shard := a.hub.GetShard(directory.DirectoryID)
@@ -31,6 +32,26 @@ func (a *Acquirer) beginMembersRequest(leaseKey namespace.Key, user *api.User) *
 	a.acquisitions[directory] = &Acquisition{finished: a.monitor.NewCondition()} // a recall that overtakes the grant waits for it
 	a.leases.BeginRequest(directory)
 	return &api.AcquireRequest{Key: directory.Encode(), User: user, Generation: shard.Generation(), FeedCursor: shard.Cursor(), RecallsDirectory: true, IsForSet: true}
+}
+
+// startMembersRequest asks in the background for the directory lease that the lease on leaseKey has come without: the office has
+// made the model, or has failed over. Until then each call examines all members, and each new member takes a round trip.
+func (a *Acquirer) startMembersRequest(leaseKey namespace.Key, user *api.User) {
+	held := a.leaseTable.Get(leaseKey)
+	if held == nil || !a.hub.GetShard(a.sets.FindModelDirectory(leaseKey)).IsConnected() {
+		return
+	}
+	request, resetCount, grantTime := a.beginMembersRequest(leaseKey, user), a.hub.ResetCount(), held.GrantTime
+	if request == nil {
+		return
+	}
+	a.monitor.Spawn(func() {
+		shard := a.hub.GetShard(request.GetKey().GetDirectoryId())
+		response, _ := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, hubsession.HeartbeatTimeout) // the next call asks again
+		if members := a.finishMembersRequest(request, response.GetAcquire(), resetCount); members != nil {
+			members.SetKey, members.GrantTime = leaseKey, grantTime
+		}
+	})
 }
 
 // storeCarriedChunks may block. It saves the holder the download of the members that response has.
@@ -113,11 +134,18 @@ func (a *Acquirer) listChildren(op *call.Operation, leaseKey namespace.Key) (chi
 	}
 	var entries []*api.Entry
 	if members, shard := a.sets.FindMembersLease(leaseKey), a.hub.GetShard(directory.GetFileId()); members == nil {
+		a.startMembersRequest(leaseKey, op.User)
 		entries = a.catalog.ListEntries(namespace.Key{DirectoryID: directory.GetFileId()}, math.MaxInt)
 	} else if err := a.hubCalls.WaitUntil(op, shard, a.monitor.Changed(), func() bool { return shard.Cursor() >= members.FeedPosition }); err != nil {
 		return nil, err
 	} else {
-		for _, key := range a.leaseTable.ListExclusions(directory.GetFileId()) {
+		now, isCurrent := a.monitor.Now(), shard.IsTermValid() && shard.Cursor() >= shard.RequiredCursor()
+		for _, key := range a.leaseTable.ListExclusions(directory.GetFileId(), func(held *leaseclient.Lease) bool {
+			if held.SetKey == leaseKey { // an earlier call has waited for it, and its recall waits for the set
+				held.UseTime = now
+			}
+			return held.SetKey == leaseKey && isCurrent
+		}) {
 			entries = append(entries, a.catalog.Get(key))
 		}
 	}
