@@ -425,6 +425,7 @@ func TestCreatorOfAModelAddsMembersWithoutARoundTripEach(t *testing.T) {
 				alice.write(fmt.Sprintf("Tower_backup/m%d.rws", index), "new")
 			}
 		}), 3*edgetest.RoundTrip)
+		bob.edit(modelPath)
 		require.Equal(t, "new", bob.read("Tower_backup/m49.rws"))
 	})
 }
