@@ -207,7 +207,7 @@ func (t *Table) IsDescendedFrom(session *Session, entry *api.Entry) bool {
 
 // ListLocalNames returns the sorted names of a directory that have an edit session or uncommitted records.
 func (t *Table) ListLocalNames(directoryID string) []string {
-	names := t.log.ListNames(directoryID)
+	names := slices.Collect(t.log.AllNames(directoryID))
 	for edited := range t.SelectSessions(editsession.InDirectory(directoryID)) {
 		names = append(names, edited.base.Key.Name)
 	}

@@ -208,7 +208,7 @@ func (m *Manager) coverLocalNames(directoryID string) {
 // StartCoveringLocalNames is coverLocalNames, except that a large backlog is covered in the background.
 // A name that is opened, committed or recalled before its turn is covered then.
 func (m *Manager) StartCoveringLocalNames(directoryID string) {
-	names := m.log.ListNames(directoryID)
+	names := slices.Sorted(m.log.AllNames(directoryID))
 	if len(names) <= 4*coverBatchNames {
 		m.coverLocalNames(directoryID)
 		return

@@ -250,12 +250,7 @@ func (l *Log) GetLast(key namespace.Key) *Record {
 	return nil
 }
 
-// ListNames returns the sorted names of a directory that have records.
-func (l *Log) ListNames(directoryID string) []string {
-	return slices.Sorted(maps.Keys(l.queues[directoryID]))
-}
-
-// AllNames is ListNames in no order.
+// AllNames yields the names of a directory that have records, in no order.
 func (l *Log) AllNames(directoryID string) iter.Seq[string] { return maps.Keys(l.queues[directoryID]) }
 
 // GetNewDirectory returns the uncommitted mkdir of a directory, or nil.

@@ -22,7 +22,7 @@ type Rewrite struct {
 // ListRecordsIn returns the records of a directory, including those that can only become recovery copies.
 func (l *Log) ListRecordsIn(directoryID string) []*Record {
 	records := slices.Clone(l.detached[directoryID])
-	for _, name := range l.ListNames(directoryID) {
+	for _, name := range slices.Sorted(l.AllNames(directoryID)) {
 		records = append(records, l.queues[directoryID][name]...)
 	}
 	return records

@@ -47,7 +47,7 @@ func (b *Branches) listDocumentDirectories(root namespace.Key, includesForeignCh
 			isForeignChange := branch != nil && entry.GetUser().GetOffice() != b.config.Office && entry.GetPosition() > branch.GetFeedPosition()
 			return !namespace.IsDirectory(entry.GetInode()) || isForeignChange && !includesForeignChanges
 		})
-		names := slices.Concat(b.log.ListNames(id.DirectoryID), slices.Collect(maps.Keys(entries)), b.fileSets.ListDivergedNames(id.DirectoryID))
+		names := slices.Concat(slices.Sorted(b.log.AllNames(id.DirectoryID)), slices.Collect(maps.Keys(entries)), b.fileSets.ListDivergedNames(id.DirectoryID))
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
 			if namespace.IsDocumentSubdirectory(name) {

@@ -44,21 +44,19 @@ func (i *Index) ListSetKeys(key namespace.Key) []namespace.Key {
 	return append([]namespace.Key{key}, slices.DeleteFunc(i.listOtherMembers(key), i.edits.HasBranch)...)
 }
 
-// HasChangedMember reports whether isMatch accepts a name with uncommitted records in the set of leaseKey. It calls isMatch in no fixed order,
-// and takes no time for the members that are only leased.
-func (i *Index) HasChangedMember(leaseKey namespace.Key, isMatch func(namespace.Key) bool) bool {
-	if slices.ContainsFunc(append(i.listOtherSiblings(leaseKey, leaseKey), leaseKey), isMatch) {
-		return true
-	}
+// ListChangedMembers returns, in no fixed order, at least the names with uncommitted records in the set of leaseKey.
+// It takes no time for the members that are only leased.
+func (i *Index) ListChangedMembers(leaseKey namespace.Key) []namespace.Key {
+	keys := append(i.listOtherSiblings(leaseKey, leaseKey), leaseKey)
 	profile, directoryIDs := i.listMemberDirectories(leaseKey)
 	for _, directoryID := range directoryIDs {
 		for name := range i.log.AllNames(directoryID) {
-			if profile.ContainsChild(name, 0) && isMatch(namespace.Key{DirectoryID: directoryID, Name: name}) {
-				return true
+			if profile.ContainsChild(name, 0) {
+				keys = append(keys, namespace.Key{DirectoryID: directoryID, Name: name})
 			}
 		}
 	}
-	return false
+	return keys
 }
 
 // listOtherSiblings returns the names in the directory of key that belong to its set, except key.

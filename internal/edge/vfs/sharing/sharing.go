@@ -6,6 +6,7 @@ package sharing
 
 import (
 	"errors"
+	"slices"
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
@@ -100,7 +101,7 @@ func (h *Holder) checkAccess(caller filesystem.Caller, member namespace.Key) err
 // checkParticipant returns ErrLeaseLost if a change of the set that this office has acknowledged has been, or will be, rejected.
 func (h *Holder) checkParticipant(leaseKey namespace.Key, caller filesystem.Caller) error {
 	if !h.leases.IsReleaseWaiting(leaseKey) && // the outcome of that commit will tell
-		(h.sets.HasLostSharedChanges(leaseKey) || h.sets.HasChangedMember(leaseKey, h.locker.HasRecordsToBeRejected)) {
+		(h.sets.HasLostSharedChanges(leaseKey) || slices.ContainsFunc(h.sets.ListChangedMembers(leaseKey), h.locker.HasRecordsToBeRejected)) {
 		h.participants.NoteRejection(leaseKey)
 	}
 	if log := h.participants.FindLogHandle(leaseKey, caller); log != nil && h.participants.IsLost(log) {
