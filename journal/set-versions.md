@@ -123,4 +123,22 @@ What failed:
 - A save that was known to be contested was staged too, and its marks blocked readers for 14 s while the hub made the copy. It now goes to the copy directly.
 - The replay of an abandoned log sent each directory by itself. It now sends a document in one request, or keeps it as a copy.
 
-Open: a part that the hub can never commit would keep its set locked, with an error in the log. Validation precedes staging, so no such part is known. Garbage collection during a save has only been reasoned about.
+Garbage collection during a save has only been reasoned about.
+
+### A part that can never commit
+
+I thought that validation before staging excluded this. But the leader adds the directories of a tree to a part, each with its ancestors: 25 nested directories with 240 KB of attributes each exceed the 64 MiB of a log entry.
+The leader repeated that part for ever, the set stayed locked, and the shard's collector could not advance.
+
+Now a permanent error ends the save. For the first part that has no effect, and the office gets the error and isolates the records as for any invalid commit. A later part must take effect,
+so it is sent again without its sets, which leaves what has already fitted in the log. A part that has an outcome counts as committed, although a later step has failed.
+If a bare later part were refused too, the original would keep the earlier parts and the rest would become copies. No cause of that is known, and neither fallback for later parts has a test.
+
+### Imports and resolutions
+
+An import checked each directory of a geodatabase, and then committed them in turn in groups of 128. `import_commits_set_in_parts` killed it after 300 of 900 changes.
+It now takes the set's lease and all members at once, and stages the parts. The separate check of each directory is gone. Files with one stem have no lease key that a reader could derive, so they get one commit of up to 2,048 changes.
+
+Both need control version 6, and an import must not prevent the rollback of a hub. So it uses them only once the shards' logs have that version. Until then no office could wait at a mark either.
+
+A resolution outside a geodatabase had kept the limit of 128 because a rejection is quadratic. It now has 2,048 too: a rejected one of that size took the shard about 2.5 s on a loaded machine, and is rare.
