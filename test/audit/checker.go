@@ -150,6 +150,9 @@ func (c *checker) addAncestors(set map[string]bool, content string) {
 // isAtLeast reports whether content is that of version or a later one, or derives from such content.
 func (c *checker) isAtLeast(content string, version event) bool {
 	later := c.versions[version.Path][slices.Index(c.versions[version.Path], version):]
+	if save := c.writes[content]; save.End > version.End && slices.ContainsFunc(later[1:], func(e event) bool { return c.isDerived(e.Content, content) }) {
+		return true // It has replaced version, and a later save has superseded it before its commit.
+	}
 	for ; content != ""; content = c.writes[content].Parent {
 		creation := c.writes[content] // A client that creates a document has found it missing.
 		if slices.ContainsFunc(later, func(e event) bool { return e.Content == content }) ||

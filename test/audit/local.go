@@ -31,7 +31,7 @@ func runLocalAudit(ctx context.Context, o *options) (err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.runSteps("down"), cluster.controlStore("kill")) }()
 	if _, err := runProgram(o.binary, "dev", "up", "--detach", "--smb", "--smb-users", strconv.Itoa(len(userNames)), "--directory", cluster.directory,
-		"--offices", strconv.Itoa(o.officeCount), "--shards", "4", "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
+		"--hub-rtt", o.hubRoundTrip, "--offices", strconv.Itoa(o.officeCount), "--shards", "4", "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
 		"--cache-size", "64MiB", "--collection-interval", "1m", "--object-store", storeURL); err != nil {
 		return err
 	}
@@ -104,6 +104,7 @@ func (c *localCluster) runClients(ctx context.Context, o *options, status cluste
 	defer cancel()
 	group.Go(func() error { c.repeatBlocks(ctx, status.Offices, o.firstUID); return nil })
 	group.Go(func() error { revertedDirectories = c.repeatReverts(ctx, status); return nil })
+	group.Go(func() error { c.repeatQuotas(ctx, status.Offices); return nil })
 	if o.hasFaults {
 		group.Go(func() error { return c.injectFaults(ctx, o.term) })
 	}

@@ -42,13 +42,15 @@ const (
 	kindAssembly  = "assembly"  // The creation of the parts in the directory Path.
 	kindBurst     = "burst"     // Consecutive write-opens of Size files in the directory Path.
 
-	kindBlock      = "block"       // `leasefs user block`, for the user of Transport.
-	kindUnblock    = "unblock"     // `leasefs user unblock`.
-	kindBlockable  = "blockable"   // That user's creation of a file, or with Target a save through its handle.
-	kindOriginal   = "original"    // A save that a revert must restore or keep.
-	kindDamage     = "damage"      // Changes that a revert must undo.
-	kindRevert     = "revert"      // `leasefs revert` of the directory Path, during the faults.
-	kindLastRevert = "last-revert" // Its repetition after them.
+	kindBlock       = "block"        // `leasefs user block`, for the user of Transport.
+	kindUnblock     = "unblock"      // `leasefs user unblock`.
+	kindBlockable   = "blockable"    // That user's creation of a file, or with Target a save through its handle.
+	kindOriginal    = "original"     // A save that a revert must restore or keep.
+	kindDamage      = "damage"       // Changes that a revert must undo.
+	kindRevert      = "revert"       // `leasefs revert` of the directory Path, during the faults.
+	kindLastRevert  = "last-revert"  // Its repetition after them.
+	kindQuotaSet    = "quota-set"    // `leasefs quota set` for the directory Path.
+	kindQuotaRemove = "quota-remove" // `leasefs quota remove`.
 
 	kindEntry    = "entry"    // A file or directory in an office's final tree.
 	kindDatabase = "database" // A final database or a copy of one, with its Rows.

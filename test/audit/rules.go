@@ -29,6 +29,7 @@ var rules = map[string]func(*checker, *verdict){
 	"leases-ahead":     (*checker).checkLeasesAhead,
 	"user-block":       func(c *checker, v *verdict) { commandChecker{&c.history}.checkBlocks(v) },
 	"revert":           func(c *checker, v *verdict) { commandChecker{&c.history}.checkReverts(v) },
+	"quota":            func(c *checker, v *verdict) { commandChecker{&c.history}.checkQuotas(v) },
 	"final-call":       (*checker).checkFinalCalls,
 	"mode":             (*checker).checkModes,
 	"permissions":      (*checker).checkPermissions,
@@ -392,7 +393,11 @@ func (c *checker) checkIntegrity(v *verdict) {
 			})
 			return isInPlace && write.Office == e.Office && (isResumed || write.overlaps(e.Start-clockTolerance, e.End+clockTolerance))
 		})
-		v.require(isConcurrent, "a document is torn", e)
+		isUnwritten := e.Size == 0 && slices.ContainsFunc(writes, func(creation event) bool { // Its open has succeeded, and its write has failed.
+			return creation.Parent == "" && !creation.isAcknowledged() && creation.Error != "EEXIST" && creation.Start < e.End &&
+				c.writes[c.getHead(e.Path, e.Start-labelDelay).Content].Start <= creation.Start
+		})
+		v.require(isConcurrent || isUnwritten, "a document is torn", e)
 	}
 }
 
@@ -478,11 +483,11 @@ func (c *checker) checkConvergence(v *verdict) {
 	}
 }
 
-// checkSaveProgress requires that an open file keeps saving whatever happens outside its office.
+// checkSaveProgress requires that an open file keeps saving whatever happens outside its office. checkQuotas judges ENOSPC.
 func (c *checker) checkSaveProgress(v *verdict) {
 	for _, save := range c.byKind[kindSave] {
 		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.faults.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
-			v.require(save.Error == "" || hasShareModeConflict(save, c.byKind[kindRead]) || c.isOutdatedSecondOpen(save),
+			v.require(save.Error == "" || save.Error == "ENOSPC" || hasShareModeConflict(save, c.byKind[kindRead]) || c.isOutdatedSecondOpen(save),
 				"the save of an open file failed on a healthy pair", save)
 		}
 	}
@@ -535,6 +540,8 @@ func (c *checker) checkRefusals(v *verdict) {
 			hasCause = c.mayBeWriteProtected(e)
 		case e.Kind == kindConnect:
 			hasCause = c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
+		case e.Error == "ENOSPC":
+			hasCause = e.Kind == kindSave
 		case e.Error == "EIO":
 			hasCause = c.followsDiscardedSave(e)
 		case e.Error == "EHOSTUNREACH", e.Error == "ETIMEDOUT" && e.Kind == kindSave:

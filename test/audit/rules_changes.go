@@ -140,7 +140,8 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 			continue
 		}
 		own := connections[e.Path][e.Session]
-		hasCause := c.faults.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.faults.hasFault("", own.Start, e.End, faultStore)
+		hasCause := c.faults.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.faults.hasFault("", own.Start, e.End, faultStore) ||
+			c.mayBeLimited(own)
 		for _, other := range connections[e.Path] {
 			isConcurrent := other.Session != e.Session && other.overlaps(own.Start-reopenWindow, e.End)
 			hasCause = hasCause || isConcurrent && (other.Office != e.Office || e.Error == "SQLITE_BUSY" || c.faults.mayHaveLostLease(other)) ||
@@ -151,7 +152,8 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 	for _, conflict := range c.byKind[kindConflict] {
 		if path.Dir(conflict.Path) == databaseDirectory && !conflict.Listed {
 			use := findContinuousUse(connections[getDatabaseOfJournal(conflict.Path)], conflict)
-			hasFailedSave := conflict.Detail == causeRecovery && c.faults.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler)
+			hasFailedSave := conflict.Detail == causeRecovery &&
+				(c.faults.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler) || c.mayBeLimited(use))
 			v.require(hasFailedSave || c.faults.mayHaveExpired(use), "a database has a visible copy without a fault", conflict)
 		}
 	}

@@ -95,6 +95,7 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{Kind: kindLastRevert, Start: 90, Path: "reverts/1"},
 	}
 	restored := event{Kind: kindEntry, Path: "reverts/1/a", Content: "original"}
+	quota, noSpace := event{Kind: kindQuotaSet, Start: 1, Path: "documents"}, event{Kind: kindSave, Start: 30, Content: "late", Parent: "first", Error: "ENOSPC"}
 	cases := []struct {
 		rule, name             string
 		common, invalid, valid []event
@@ -357,6 +358,15 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"revert", "missing original", reverted, nil, []event{restored}},
 		{"revert", "original in a copy", append(reverted, event{Kind: kindEntry, Path: "reverts/1/a (conflict, leeds)", Content: "original"}), nil, []event{cut}},
 		{"revert", "remaining file", append(reverted, restored), []event{{Kind: kindEntry, Path: "reverts/1/b", Content: "damage"}}, nil},
+		{"quota", "refusal without a quota", []event{noSpace}, []event{quota, {Kind: kindQuotaRemove, Start: 5, Path: "documents"}}, []event{quota}},
+		{"quota", "refusal in an outage", []event{quota, noSpace}, []event{cut}, nil},
+		{"quota", "save beyond the limit", []event{quota, lateSave}, nil, []event{cut}},
+		{"integrity", "empty document", slices.Concat(twoVersions, []event{{Kind: kindRead, Start: 30, Torn: true}}),
+			[]event{{Kind: kindSave, Start: 2, Content: "new", Error: "EROFS"}}, []event{{Kind: kindSave, Start: 9, Content: "new", Error: "EROFS"}}},
+		{"P3-write-open", "save that was superseded before its commit", slices.Concat(twoVersions, []event{
+			{Kind: kindOpen, Start: 9, Content: "own"}, {Kind: kindSave, Start: 10, Content: "next", Parent: "own", Size: 3},
+			{Kind: kindVersion, Start: 10, End: 11, Size: 3, Label: label{Version: 3}},
+		}), []event{{Kind: kindSave, Start: 2, Content: "own", Parent: "first"}}, []event{{Kind: kindSave, Start: 8, Content: "own", Parent: "first"}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}
