@@ -224,6 +224,12 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 	key := namespace.DecodeKey(template.GetKey())
 	shard := a.hub.GetShard(key.DirectoryID)
 	defer a.leases.EndRequest(key)
+	isUnanswered := false
+	defer func() {
+		if isUnanswered && running.getRequestedKey(template).Name != "" && !filesystem.IsLockDirectoryID(key.DirectoryID) {
+			a.recoverLostGrants(shard, Batch{DirectoryID: key.DirectoryID, Names: append([]string{key.Name}, template.GetOptionalNames()...), User: template.GetUser()})
+		}
+	}()
 	for running.waiterCount > 0 || a.monitor.Now()-running.interestTime < kernelcompat.RetryGrace {
 		// A version that only a lost hub had would outrank the head in the grant.
 		if err := a.hubCalls.WaitUntil(&call.Operation{}, shard, a.monitor.Changed(), func() bool {
@@ -247,6 +253,7 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 		}
 		resetCount := a.hub.ResetCount()
 		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
+		isUnanswered = err != nil && hubcall.IsRetryable(err)
 		a.storeCarriedChunks(response.GetAcquire().GetThen())
 		members := a.finishMembersRequest(request.GetThen(), response.GetAcquire().GetThen(), resetCount)
 		if request.GetIsSpeculative() && running.hasHadWaiter && control.GetCode(err) == api.HubError_BUSY {

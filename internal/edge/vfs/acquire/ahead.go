@@ -34,17 +34,22 @@ func (a *Acquirer) AcquireBatch(batch Batch) (granted []namespace.Key) {
 	}
 	granted, isAnswered := a.requestBatch(shard, batch)
 	if !isAnswered {
-		// The hub may have granted the leases. Only a response lets this office return them.
-		batch.RecallsIdle = false
-		a.monitor.Spawn(func() {
-			for isAnswered := false; !isAnswered && !a.monitor.IsClosed(); {
-				if a.monitor.Sleep(hubsession.ReconnectInterval); canRequestBatch(shard) {
-					_, isAnswered = a.requestBatch(shard, batch)
-				}
-			}
-		})
+		a.recoverLostGrants(shard, batch)
 	}
 	return granted
+}
+
+// recoverLostGrants follows a request without a response, and asks for the free names of batch until it has one.
+// The hub may have granted the leases. Only a response lets this office return them.
+func (a *Acquirer) recoverLostGrants(shard *hubsession.Shard, batch Batch) {
+	batch.RecallsIdle = false
+	a.monitor.Spawn(func() {
+		for isAnswered := false; !isAnswered && !a.monitor.IsClosed(); {
+			if a.monitor.Sleep(hubsession.ReconnectInterval); canRequestBatch(shard) {
+				_, isAnswered = a.requestBatch(shard, batch)
+			}
+		}
+	})
 }
 
 // canRequestBatch is false while a version that only a lost hub had would outrank the head in a grant.

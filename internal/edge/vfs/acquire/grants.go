@@ -15,10 +15,19 @@ func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant,
 	for _, isDirectoryPass := range []bool{false, true} {
 		for _, grant := range grants {
 			if (grant.GetKey().GetName() == "") == isDirectoryPass {
-				a.installGrant(grant, nil, namespace.Key{})
+				a.installGrant(grant, nil, a.inferRequestedKey(namespace.DecodeKey(grant.GetKey())))
 			}
 		}
 	}
+}
+
+// inferRequestedKey makes a listed lease transient if its grant has reached only a former primary, and another office has
+// edited the file last. An edit session or an uncommitted save still keeps it.
+func (a *Acquirer) inferRequestedKey(key namespace.Key) namespace.Key {
+	if head := a.catalog.Get(key); a.leaseTable.Get(key) == nil && head.GetInode() != nil && head.GetUser().GetOffice() != a.config.Office {
+		return key
+	}
+	return namespace.Key{}
 }
 
 // installGrant stores a usable grant and its entry. requestedKey is that of leases.Manager.InstallGrant.
