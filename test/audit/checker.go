@@ -19,6 +19,7 @@ const (
 	syncDelay            = 500 * time.Millisecond // The release of a handle is not acknowledged, so a crash can lose it.
 	midSaveTimeout       = 4 * time.Second        // A temporary file keeps a closed document locked for 3 s. Its release needs a round trip.
 	abandonedSaveTimeout = 2 * time.Minute        // The longest time for which a temporary file counts as a save in progress.
+	maximumCommitDelay   = 30 * time.Second       // A saved member of a file set waits for the next: "The wait ends after 30 s."
 	labelDelay           = 10 * time.Second       // "A version that is 10 s out of date is labeled stale."
 )
 

@@ -91,7 +91,7 @@ func (c *checker) mayBeRejected(change event) bool {
 func (c *checker) checkDatabases(v *verdict) {
 	transactions, connectTimes := map[string]event{}, map[string]event{}
 	for _, e := range c.getEvents(kindQuery, kindTransaction) {
-		v.require(e.Error != errorCorrupt && e.Content != inconsistentHead && e.Parent != inconsistentHead, "SQLite read a corrupt database", e)
+		v.require((e.Error != errorCorrupt || c.followsFailedCommit(e)) && e.Content != inconsistentHead && e.Parent != inconsistentHead, "SQLite read a corrupt database", e)
 		if e.Kind == kindQuery {
 			connectTimes[e.Session] = e
 		} else {
@@ -118,7 +118,7 @@ func (c *checker) checkDatabases(v *verdict) {
 		for parent := transactions[first.Parent]; parent.Office == e.Office && !isInHead[parent.Content]; parent = transactions[first.Parent] {
 			first = parent
 		}
-		lifetime := event{Office: e.Office, Start: connectTimes[first.Session].Start, End: e.End}
+		lifetime := event{Office: e.Office, Start: connectTimes[first.Session].Start, End: c.extendByHeldCommit(e).End}
 		v.require(c.faults.mayHaveExpired(lifetime), "a transaction under a valid lease is only in a copy", e, first)
 	}
 }
@@ -154,9 +154,29 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 			use := findContinuousUse(connections[getDatabaseOfJournal(conflict.Path)], conflict)
 			hasFailedSave := conflict.Detail == causeRecovery &&
 				(c.faults.hasFault(use.Office, use.Start, use.End+reopenWindow, faultFiler) || c.mayBeLimited(use))
-			v.require(hasFailedSave || c.faults.mayHaveExpired(use), "a database has a visible copy without a fault", conflict)
+			v.require(hasFailedSave || c.faults.mayHaveExpired(c.extendByHeldCommit(use)), "a database has a visible copy without a fault", conflict)
 		}
 	}
+}
+
+// extendByHeldCommit moves the end of e to the last of the calls with which its office has kept changing the database.
+// Its commit waits for those, for up to maximumCommitDelay.
+func (h *history) extendByHeldCommit(e event) event {
+	deadline := e.End + maximumCommitDelay
+	for _, later := range h.byKind[kindTransaction] {
+		if strings.HasPrefix(e.Path, later.Path) && later.Office == e.Office && later.Start < e.End+reopenWindow {
+			e.End = min(max(e.End, later.End), deadline)
+		}
+	}
+	return e
+}
+
+// followsFailedCommit reports whether query can have read a log that lost the pages of a failed commit meanwhile.
+func (h *history) followsFailedCommit(query event) bool {
+	return slices.ContainsFunc(h.byKind[kindTransaction], func(e event) bool {
+		return e.Path == query.Path && e.Office == query.Office && e.Error != "" && e.Content != "" && query.overlaps(e.End, e.End) &&
+			h.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
+	})
 }
 
 func isJournal(name string) bool { return strings.Contains(name, databaseExtension+"-") }
@@ -214,7 +234,7 @@ func (c *checker) checkDatabaseReads(v *verdict) {
 			}
 			var missed event // A transaction whose lease has expired can be applied after the query.
 			for _, id := range slices.Backward(rows[slices.Index(rows, ancestor)+1:]) {
-				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.faults.mayBePending(e, query) {
+				if e := transactions[id]; e.Error == "" && e.End < query.Start && !c.faults.mayBePending(c.extendByHeldCommit(e), query) {
 					missed = e
 				}
 			}

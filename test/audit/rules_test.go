@@ -367,6 +367,11 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			{Kind: kindOpen, Start: 9, Content: "own"}, {Kind: kindSave, Start: 10, Content: "next", Parent: "own", Size: 3},
 			{Kind: kindVersion, Start: 10, End: 11, Size: 3, Label: label{Version: 3}},
 		}), []event{{Kind: kindSave, Start: 2, Content: "own", Parent: "first"}}, []event{{Kind: kindSave, Start: 8, Content: "own", Parent: "first"}}},
+		{"database", "commit that later transactions have held back", slices.Concat(transactions, []event{
+			shortDatabase, {Kind: kindDatabase, Path: testCopyName, Rows: "a b"}, buildFault(faultCut, 45, 70),
+		}), []event{{Kind: kindTransaction, Start: 35, End: 44, Error: "SQLITE_BUSY"}}, []event{{Kind: kindTransaction, Start: 30, End: 44, Error: "SQLITE_BUSY"}}},
+		{"database", "malformed log", []event{filerFailure, {Kind: kindQuery, Start: 30, End: 35, Error: errorCorrupt}},
+			[]event{{Kind: kindTransaction, Start: 29, Content: "a", Error: "SQLITE_IOERR"}}, []event{{Kind: kindTransaction, Start: 31, Content: "a", Error: "SQLITE_IOERR"}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}
