@@ -27,7 +27,8 @@ const (
 type history struct {
 	term, regrantWait time.Duration
 	byKind            map[string][]event // In order of Start.
-	faults            *timeline
+	injectedFaults    *timeline
+	faults            *timeline // Also has the outages that only the offline marker shows.
 }
 
 // checker adds the indexes that the rules on documents need.
@@ -85,7 +86,8 @@ func newChecker(events []event, term time.Duration) *checker {
 	for _, e := range c.byKind[kindAbort] {
 		c.isAborted[e.Session] = true
 	}
-	c.faults = newTimeline(c.byKind[kindFault], term, c.regrantWait)
+	c.injectedFaults = newTimeline(c.byKind[kindFault], term, c.regrantWait)
+	c.faults = c.injectedFaults.addUnplannedOutages(c.getSuccesses(kindMarker))
 	for _, e := range c.getEvents(kindWrite, kindSave) {
 		c.writes[e.Content] = e
 	}
@@ -101,9 +103,18 @@ func newChecker(events []event, term time.Duration) *checker {
 	for _, e := range c.writes {
 		c.writesByPath[e.Path] = append(c.writesByPath[e.Path], e)
 	}
+	isVisible, isRejected := map[string]bool{}, map[string]bool{}
+	for _, entry := range c.byKind[kindEntry] {
+		isVisible[entry.Path] = true
+	}
+	for _, conflict := range c.byKind[kindConflict] {
+		isRejected[conflict.Content] = isRejected[conflict.Content] || conflict.Detail == causeLeaseLost && isVisible[conflict.Target] && !conflict.InSet
+	}
 	slices.SortFunc(c.byKind[kindVersion], func(a, b event) int { return a.Label.Version - b.Label.Version })
 	for _, version := range c.byKind[kindVersion] {
-		version.Content = c.identifyVersion(version)
+		if version.Content = c.identifyVersion(version); version.Content != "" && isRejected[version.Content] {
+			continue // The history can list a rejected save, which has never been the head.
+		}
 		c.versions[version.Path] = append(c.versions[version.Path], version)
 	}
 	return c

@@ -64,6 +64,7 @@ const (
 const (
 	causeUnseenHead  = "unseen-head"
 	causePermissions = "permissions"
+	causeLeaseLost   = "lease-lost"
 	causeRecovery    = "recovery"
 )
 

@@ -342,11 +342,13 @@ func (c *checker) checkConflictCopies(v *verdict) {
 		if write := c.writes[conflict.Content]; write.isAcknowledged() || conflict.Error != "" && len(c.versions[conflict.Path]) > 0 {
 			v.require(conflict.Error == "" && (!conflict.Torn || conflict.Detail == causeRecovery), "a conflict copy is unreadable or torn", conflict)
 		}
-		if conflict.InSet || isJournal(conflict.Path) { // The members of a copy have one suffix, whoever saved each.
-			conflict.User = ""
+		suffix := " (conflict, " + conflict.Office + ", "
+		if isJournal(conflict.Path) && conflict.Listed { // It has the suffix of its database's copy.
+			suffix = " (conflict, "
+		} else if !conflict.InSet && !isJournal(conflict.Path) { // The members of a copy have one suffix, whoever saved each.
+			suffix += conflict.User
 		}
-		v.require(strings.Contains(conflict.Target, " (conflict, "+conflict.Office+", "+conflict.User),
-			"a conflict copy's name lacks its office or user", conflict)
+		v.require(strings.Contains(conflict.Target, suffix), "a conflict copy's name lacks its office or user", conflict)
 	}
 	for _, save := range c.getSuccesses(kindSave) {
 		if cut, isExpired := c.faults.findExpiringCut(save); isExpired && save.Parent != "" && isDocument(save.Path) {
@@ -487,10 +489,18 @@ func (c *checker) checkConvergence(v *verdict) {
 func (c *checker) checkSaveProgress(v *verdict) {
 	for _, save := range c.byKind[kindSave] {
 		if save.Parent != "" && path.Ext(save.Path) != styleNoHandle && !c.faults.hasFault(save.Office, c.getSessionStart(save), save.End, faultFiler) {
-			v.require(save.Error == "" || save.Error == "ENOSPC" || hasShareModeConflict(save, c.byKind[kindRead]) || c.isOutdatedSecondOpen(save),
+			v.require(save.Error == "" || save.Error == "ENOSPC" || hasShareModeConflict(save, c.byKind[kindRead]) ||
+				c.isOutdatedSecondOpen(save) || c.hasStalledWhileClosed(save),
 				"the save of an open file failed on a healthy pair", save)
 		}
 	}
+}
+
+// hasStalledWhileClosed reports whether save has closed its document, and another office got it more than 1 s later, before the rename.
+func (c *checker) hasStalledWhileClosed(save event) bool {
+	return path.Ext(save.Path) == styleLibreOffice && isRefusal(save.Error) && slices.ContainsFunc(c.leases[save.Path], func(lease event) bool {
+		return lease.Office != save.Office && save.Start+time.Second < lease.Start && lease.Start < save.End
+	})
 }
 
 // isOutdatedSecondOpen reports whether save was refused a second handle on its branch after the link had returned. P3 forbids that
@@ -643,7 +653,7 @@ func (c *checker) checkOfflineMarker(v *verdict) {
 	for _, lookup := range c.byKind[kindMarker] {
 		if cut, isExpired := c.faults.findExpiringCut(lookup); isExpired && !c.faults.hasFault(lookup.Office, lookup.Start, lookup.End, faultFiler) {
 			v.require(lookup.Error == "", "a cut-off office lacks the offline marker", lookup, cut)
-		} else if !c.faults.hasFault(lookup.Office, lookup.Start, lookup.End, allFaults...) {
+		} else if !c.injectedFaults.hasFault(lookup.Office, lookup.Start, lookup.End, allFaults...) {
 			v.require(lookup.Error != "", "a connected office shows the offline marker", lookup)
 		}
 	}

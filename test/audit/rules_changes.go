@@ -107,7 +107,10 @@ func (c *checker) checkDatabases(v *verdict) {
 			isChain = isChain && transactions[id].Content == id && (index == 0 || transactions[id].Parent == rows[index-1])
 			isKept[id], isInHead[id] = true, isInHead[id] || !isConflictCopy(database.Path)
 		}
-		v.require(database.Error == "" && database.Content != inconsistentHead && isChain, "a database or its copy is corrupt", database)
+		isRefusedWrite := slices.ContainsFunc(c.byKind[kindConflict], func(e event) bool { // It can have half a transaction.
+			return e.Target == database.Path && e.Detail == causeRecovery && c.mayBeLimited(e)
+		})
+		v.require(database.Error == "" && database.Content != inconsistentHead && isChain || isRefusedWrite, "a database or its copy is corrupt", database)
 	}
 	for _, e := range c.getSuccesses(kindTransaction) {
 		v.require(isKept[e.Content], "an acknowledged transaction is in no database and no copy", e)

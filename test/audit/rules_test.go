@@ -372,6 +372,14 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		}), []event{{Kind: kindTransaction, Start: 35, End: 44, Error: "SQLITE_BUSY"}}, []event{{Kind: kindTransaction, Start: 30, End: 44, Error: "SQLITE_BUSY"}}},
 		{"database", "malformed log", []event{filerFailure, {Kind: kindQuery, Start: 30, End: 35, Error: errorCorrupt}},
 			[]event{{Kind: kindTransaction, Start: 29, Content: "a", Error: "SQLITE_IOERR"}}, []event{{Kind: kindTransaction, Start: 31, Content: "a", Error: "SQLITE_IOERR"}}},
+		{"P2-fence", "rejected save in the history", slices.Concat(twoVersions, []event{
+			{Kind: kindSave, Start: 30, Content: "late", Size: 3}, {Kind: kindVersion, Start: 30, Size: 3, Fence: 2, Label: label{Version: 3}},
+			{Kind: kindConflict, Content: "late", Target: testCopyName, Detail: causeLeaseLost},
+		}), nil, []event{{Kind: kindEntry, Path: testCopyName}}},
+		{"refusal", "outage that was not injected", []event{{Kind: kindOpen, Start: 30, Error: "EROFS"}},
+			[]event{{Kind: kindMarker, Start: 31, Error: "ENOENT"}}, []event{{Kind: kindMarker, Start: 31}}},
+		{"save-progress", "stalled save of a closed document", []event{{Kind: kindSave, Start: 30, End: 35, Path: "documents/plan.ods", Parent: "first", Error: "EACCES"}},
+			[]event{{Kind: kindLease, Start: 31, Path: "documents/plan.ods", Office: "york"}}, []event{{Kind: kindLease, Start: 32, Path: "documents/plan.ods", Office: "york"}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,19 @@ func newTimeline(faults []event, term, regrantWait time.Duration) *timeline {
 	}
 	clear(t.outages)
 	return t
+}
+
+// addUnplannedOutages returns a timeline in which an office was also disconnected whenever it showed the offline marker, as it does
+// if a node gets no CPU time. checkOfflineMarker reports such an outage, and the other rules do not report its effects again.
+func (t *timeline) addUnplannedOutages(markers []event) *timeline {
+	faults := slices.Clone(t.faults)
+	for _, marker := range markers {
+		if !t.hasFault(marker.Office, marker.Start, marker.End, disconnections...) {
+			faults = append(faults, event{Kind: kindFault, Detail: faultLink, Office: marker.Office, Start: marker.Start - renewalAge, End: marker.End})
+		}
+	}
+	slices.SortStableFunc(faults, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
+	return newTimeline(faults, t.term, t.regrantWait)
 }
 
 // getOutages returns the faults of the given types that affect office. It extends each by recoveryTime and merges those that overlap.
