@@ -39,6 +39,7 @@ type FilerSample struct {
 	ConsoleUrl           string                 `protobuf:"bytes,13,opt,name=console_url,json=consoleUrl,proto3" json:"console_url,omitempty"`          // its host is the address that the console listens on, which may be unspecified
 	IsFinal              bool                   `protobuf:"varint,14,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`                  // the filer is stopping
 	MayLackSaves         bool                   `protobuf:"varint,15,opt,name=may_lack_saves,json=mayLackSaves,proto3" json:"may_lack_saves,omitempty"` // it took over without some acknowledged saves, and its partner has not rejoined
+	Performance          *PerformanceSample     `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`                          // only of a serving filer
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -178,6 +179,122 @@ func (x *FilerSample) GetMayLackSaves() bool {
 	return false
 }
 
+func (x *FilerSample) GetPerformance() *PerformanceSample {
+	if x != nil {
+		return x.Performance
+	}
+	return nil
+}
+
+// PerformanceSample describes the time between two reports. Rates are in bytes per second.
+type PerformanceSample struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	WriteOpenMilliseconds uint32                 `protobuf:"varint,1,opt,name=write_open_milliseconds,json=writeOpenMilliseconds,proto3" json:"write_open_milliseconds,omitempty"` // the 95th percentile, rounded up to a power of two; 0 without calls
+	SaveMilliseconds      uint32                 `protobuf:"varint,2,opt,name=save_milliseconds,json=saveMilliseconds,proto3" json:"save_milliseconds,omitempty"`                  // likewise
+	ReadRate              uint64                 `protobuf:"varint,3,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	MissRate              uint64                 `protobuf:"varint,4,opt,name=miss_rate,json=missRate,proto3" json:"miss_rate,omitempty"`
+	UploadRate            uint64                 `protobuf:"varint,5,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
+	DownloadRate          uint64                 `protobuf:"varint,6,opt,name=download_rate,json=downloadRate,proto3" json:"download_rate,omitempty"` // without prefetch
+	PrefetchRate          uint64                 `protobuf:"varint,7,opt,name=prefetch_rate,json=prefetchRate,proto3" json:"prefetch_rate,omitempty"`
+	GuessRate             uint64                 `protobuf:"varint,8,opt,name=guess_rate,json=guessRate,proto3" json:"guess_rate,omitempty"`
+	GuessReadRate         uint64                 `protobuf:"varint,9,opt,name=guess_read_rate,json=guessReadRate,proto3" json:"guess_read_rate,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *PerformanceSample) Reset() {
+	*x = PerformanceSample{}
+	mi := &file_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PerformanceSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PerformanceSample) ProtoMessage() {}
+
+func (x *PerformanceSample) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PerformanceSample.ProtoReflect.Descriptor instead.
+func (*PerformanceSample) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PerformanceSample) GetWriteOpenMilliseconds() uint32 {
+	if x != nil {
+		return x.WriteOpenMilliseconds
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetSaveMilliseconds() uint32 {
+	if x != nil {
+		return x.SaveMilliseconds
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetReadRate() uint64 {
+	if x != nil {
+		return x.ReadRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetMissRate() uint64 {
+	if x != nil {
+		return x.MissRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetUploadRate() uint64 {
+	if x != nil {
+		return x.UploadRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetDownloadRate() uint64 {
+	if x != nil {
+		return x.DownloadRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetPrefetchRate() uint64 {
+	if x != nil {
+		return x.PrefetchRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetGuessRate() uint64 {
+	if x != nil {
+		return x.GuessRate
+	}
+	return 0
+}
+
+func (x *PerformanceSample) GetGuessReadRate() uint64 {
+	if x != nil {
+		return x.GuessReadRate
+	}
+	return 0
+}
+
 type PutReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -186,7 +303,7 @@ type PutReportResponse struct {
 
 func (x *PutReportResponse) Reset() {
 	*x = PutReportResponse{}
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +315,7 @@ func (x *PutReportResponse) String() string {
 func (*PutReportResponse) ProtoMessage() {}
 
 func (x *PutReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +328,7 @@ func (x *PutReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReportResponse.ProtoReflect.Descriptor instead.
 func (*PutReportResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{1}
+	return file_report_proto_rawDescGZIP(), []int{2}
 }
 
 type ListReportsRequest struct {
@@ -223,7 +340,7 @@ type ListReportsRequest struct {
 
 func (x *ListReportsRequest) Reset() {
 	*x = ListReportsRequest{}
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +352,7 @@ func (x *ListReportsRequest) String() string {
 func (*ListReportsRequest) ProtoMessage() {}
 
 func (x *ListReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +365,7 @@ func (x *ListReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReportsRequest.ProtoReflect.Descriptor instead.
 func (*ListReportsRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{2}
+	return file_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListReportsRequest) GetContactOffice() string {
@@ -269,7 +386,7 @@ type OfficeContact struct {
 
 func (x *OfficeContact) Reset() {
 	*x = OfficeContact{}
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +398,7 @@ func (x *OfficeContact) String() string {
 func (*OfficeContact) ProtoMessage() {}
 
 func (x *OfficeContact) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +411,7 @@ func (x *OfficeContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfficeContact.ProtoReflect.Descriptor instead.
 func (*OfficeContact) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{3}
+	return file_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OfficeContact) GetAge() int64 {
@@ -324,7 +441,7 @@ type ListReportsResponse struct {
 
 func (x *ListReportsResponse) Reset() {
 	*x = ListReportsResponse{}
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +453,7 @@ func (x *ListReportsResponse) String() string {
 func (*ListReportsResponse) ProtoMessage() {}
 
 func (x *ListReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +466,7 @@ func (x *ListReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReportsResponse.ProtoReflect.Descriptor instead.
 func (*ListReportsResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{4}
+	return file_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListReportsResponse) GetFilers() []*FilerReport {
@@ -398,7 +515,7 @@ type FilerReport struct {
 
 func (x *FilerReport) Reset() {
 	*x = FilerReport{}
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +527,7 @@ func (x *FilerReport) String() string {
 func (*FilerReport) ProtoMessage() {}
 
 func (x *FilerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +540,7 @@ func (x *FilerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilerReport.ProtoReflect.Descriptor instead.
 func (*FilerReport) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{5}
+	return file_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FilerReport) GetOffice() string {
@@ -451,7 +568,7 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\aleasefs\"\xa6\x04\n" +
+	"\freport.proto\x12\aleasefs\"\xe4\x04\n" +
 	"\vFilerSample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1b\n" +
 	"\tpair_role\x18\x02 \x01(\tR\bpairRole\x12\x12\n" +
@@ -470,7 +587,20 @@ const file_report_proto_rawDesc = "" +
 	"\vconsole_url\x18\r \x01(\tR\n" +
 	"consoleUrl\x12\x19\n" +
 	"\bis_final\x18\x0e \x01(\bR\aisFinal\x12$\n" +
-	"\x0emay_lack_saves\x18\x0f \x01(\bR\fmayLackSaves\"\x13\n" +
+	"\x0emay_lack_saves\x18\x0f \x01(\bR\fmayLackSaves\x12<\n" +
+	"\vperformance\x18\x10 \x01(\v2\x1a.leasefs.PerformanceSampleR\vperformance\"\xe4\x02\n" +
+	"\x11PerformanceSample\x126\n" +
+	"\x17write_open_milliseconds\x18\x01 \x01(\rR\x15writeOpenMilliseconds\x12+\n" +
+	"\x11save_milliseconds\x18\x02 \x01(\rR\x10saveMilliseconds\x12\x1b\n" +
+	"\tread_rate\x18\x03 \x01(\x04R\breadRate\x12\x1b\n" +
+	"\tmiss_rate\x18\x04 \x01(\x04R\bmissRate\x12\x1f\n" +
+	"\vupload_rate\x18\x05 \x01(\x04R\n" +
+	"uploadRate\x12#\n" +
+	"\rdownload_rate\x18\x06 \x01(\x04R\fdownloadRate\x12#\n" +
+	"\rprefetch_rate\x18\a \x01(\x04R\fprefetchRate\x12\x1d\n" +
+	"\n" +
+	"guess_rate\x18\b \x01(\x04R\tguessRate\x12&\n" +
+	"\x0fguess_read_rate\x18\t \x01(\x04R\rguessReadRate\"\x13\n" +
 	"\x11PutReportResponse\";\n" +
 	"\x12ListReportsRequest\x12%\n" +
 	"\x0econtact_office\x18\x01 \x01(\tR\rcontactOffice\">\n" +
@@ -506,30 +636,32 @@ func file_report_proto_rawDescGZIP() []byte {
 	return file_report_proto_rawDescData
 }
 
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_report_proto_goTypes = []any{
 	(*FilerSample)(nil),         // 0: leasefs.FilerSample
-	(*PutReportResponse)(nil),   // 1: leasefs.PutReportResponse
-	(*ListReportsRequest)(nil),  // 2: leasefs.ListReportsRequest
-	(*OfficeContact)(nil),       // 3: leasefs.OfficeContact
-	(*ListReportsResponse)(nil), // 4: leasefs.ListReportsResponse
-	(*FilerReport)(nil),         // 5: leasefs.FilerReport
-	nil,                         // 6: leasefs.ListReportsResponse.ContactAgesEntry
+	(*PerformanceSample)(nil),   // 1: leasefs.PerformanceSample
+	(*PutReportResponse)(nil),   // 2: leasefs.PutReportResponse
+	(*ListReportsRequest)(nil),  // 3: leasefs.ListReportsRequest
+	(*OfficeContact)(nil),       // 4: leasefs.OfficeContact
+	(*ListReportsResponse)(nil), // 5: leasefs.ListReportsResponse
+	(*FilerReport)(nil),         // 6: leasefs.FilerReport
+	nil,                         // 7: leasefs.ListReportsResponse.ContactAgesEntry
 }
 var file_report_proto_depIdxs = []int32{
-	5, // 0: leasefs.ListReportsResponse.filers:type_name -> leasefs.FilerReport
-	3, // 1: leasefs.ListReportsResponse.contact:type_name -> leasefs.OfficeContact
-	6, // 2: leasefs.ListReportsResponse.contact_ages:type_name -> leasefs.ListReportsResponse.ContactAgesEntry
-	0, // 3: leasefs.FilerReport.samples:type_name -> leasefs.FilerSample
-	0, // 4: leasefs.Reports.PutReport:input_type -> leasefs.FilerSample
-	2, // 5: leasefs.Reports.ListReports:input_type -> leasefs.ListReportsRequest
-	1, // 6: leasefs.Reports.PutReport:output_type -> leasefs.PutReportResponse
-	4, // 7: leasefs.Reports.ListReports:output_type -> leasefs.ListReportsResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: leasefs.FilerSample.performance:type_name -> leasefs.PerformanceSample
+	6, // 1: leasefs.ListReportsResponse.filers:type_name -> leasefs.FilerReport
+	4, // 2: leasefs.ListReportsResponse.contact:type_name -> leasefs.OfficeContact
+	7, // 3: leasefs.ListReportsResponse.contact_ages:type_name -> leasefs.ListReportsResponse.ContactAgesEntry
+	0, // 4: leasefs.FilerReport.samples:type_name -> leasefs.FilerSample
+	0, // 5: leasefs.Reports.PutReport:input_type -> leasefs.FilerSample
+	3, // 6: leasefs.Reports.ListReports:input_type -> leasefs.ListReportsRequest
+	2, // 7: leasefs.Reports.PutReport:output_type -> leasefs.PutReportResponse
+	5, // 8: leasefs.Reports.ListReports:output_type -> leasefs.ListReportsResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -543,7 +675,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,17 +23,18 @@ const (
 
 // FirmSettings apply to every office. The hub stores them, and each filer keeps the last ones that it has received.
 type FirmSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the time of the last change; in a request to store them, that of the settings to replace
-	BlockedUsers  []*BlockedUser         `protobuf:"bytes,2,rep,name=blocked_users,json=blockedUsers,proto3" json:"blocked_users,omitempty"`
-	Profiles      []*StoredProfile       `protobuf:"bytes,3,rep,name=profiles,proto3" json:"profiles,omitempty"`
-	Snapshots     []*NamedSnapshot       `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
-	Quotas        []*Quota               `protobuf:"bytes,5,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	Shares        []*Share               `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
-	Accounts      []*ConsoleAccount      `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	SessionEnds   []*SessionEnd          `protobuf:"bytes,8,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Revision        int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the time of the last change; in a request to store them, that of the settings to replace
+	BlockedUsers    []*BlockedUser         `protobuf:"bytes,2,rep,name=blocked_users,json=blockedUsers,proto3" json:"blocked_users,omitempty"`
+	Profiles        []*StoredProfile       `protobuf:"bytes,3,rep,name=profiles,proto3" json:"profiles,omitempty"`
+	Snapshots       []*NamedSnapshot       `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
+	Quotas          []*Quota               `protobuf:"bytes,5,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Shares          []*Share               `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Accounts        []*ConsoleAccount      `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	SessionEnds     []*SessionEnd          `protobuf:"bytes,8,rep,name=session_ends,json=sessionEnds,proto3" json:"session_ends,omitempty"`
+	BandwidthLimits []*BandwidthLimit      `protobuf:"bytes,9,rep,name=bandwidth_limits,json=bandwidthLimits,proto3" json:"bandwidth_limits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FirmSettings) Reset() {
@@ -122,6 +123,98 @@ func (x *FirmSettings) GetSessionEnds() []*SessionEnd {
 	return nil
 }
 
+func (x *FirmSettings) GetBandwidthLimits() []*BandwidthLimit {
+	if x != nil {
+		return x.BandwidthLimits
+	}
+	return nil
+}
+
+// BandwidthLimit bounds the transfers of an office at some of its local times.
+type BandwidthLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Office        string                 `protobuf:"bytes,1,opt,name=office,proto3" json:"office,omitempty"`
+	Direction     string                 `protobuf:"bytes,2,opt,name=direction,proto3" json:"direction,omitempty"` // "up", "down" or "both"
+	Days          uint32                 `protobuf:"varint,3,opt,name=days,proto3" json:"days,omitempty"`          // bit 0 is Monday
+	StartMinute   uint32                 `protobuf:"varint,4,opt,name=start_minute,json=startMinute,proto3" json:"start_minute,omitempty"`
+	EndMinute     uint32                 `protobuf:"varint,5,opt,name=end_minute,json=endMinute,proto3" json:"end_minute,omitempty"` // on the next day if it is below start_minute
+	BitsPerSecond uint64                 `protobuf:"varint,6,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BandwidthLimit) Reset() {
+	*x = BandwidthLimit{}
+	mi := &file_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BandwidthLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BandwidthLimit) ProtoMessage() {}
+
+func (x *BandwidthLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BandwidthLimit.ProtoReflect.Descriptor instead.
+func (*BandwidthLimit) Descriptor() ([]byte, []int) {
+	return file_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BandwidthLimit) GetOffice() string {
+	if x != nil {
+		return x.Office
+	}
+	return ""
+}
+
+func (x *BandwidthLimit) GetDirection() string {
+	if x != nil {
+		return x.Direction
+	}
+	return ""
+}
+
+func (x *BandwidthLimit) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *BandwidthLimit) GetStartMinute() uint32 {
+	if x != nil {
+		return x.StartMinute
+	}
+	return 0
+}
+
+func (x *BandwidthLimit) GetEndMinute() uint32 {
+	if x != nil {
+		return x.EndMinute
+	}
+	return 0
+}
+
+func (x *BandwidthLimit) GetBitsPerSecond() uint64 {
+	if x != nil {
+		return x.BitsPerSecond
+	}
+	return 0
+}
+
 // ConsoleAccount may log in to the console of every office.
 type ConsoleAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -135,7 +228,7 @@ type ConsoleAccount struct {
 
 func (x *ConsoleAccount) Reset() {
 	*x = ConsoleAccount{}
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +240,7 @@ func (x *ConsoleAccount) String() string {
 func (*ConsoleAccount) ProtoMessage() {}
 
 func (x *ConsoleAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[1]
+	mi := &file_settings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +253,7 @@ func (x *ConsoleAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleAccount.ProtoReflect.Descriptor instead.
 func (*ConsoleAccount) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{1}
+	return file_settings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConsoleAccount) GetName() string {
@@ -209,7 +302,7 @@ type SessionEnd struct {
 
 func (x *SessionEnd) Reset() {
 	*x = SessionEnd{}
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +314,7 @@ func (x *SessionEnd) String() string {
 func (*SessionEnd) ProtoMessage() {}
 
 func (x *SessionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[2]
+	mi := &file_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +327,7 @@ func (x *SessionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionEnd.ProtoReflect.Descriptor instead.
 func (*SessionEnd) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{2}
+	return file_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionEnd) GetId() string {
@@ -314,7 +407,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +419,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[3]
+	mi := &file_settings_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +432,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{3}
+	return file_settings_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Share) GetName() string {
@@ -389,7 +482,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +494,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[4]
+	mi := &file_settings_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +507,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{4}
+	return file_settings_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Quota) GetDirectoryId() string {
@@ -452,7 +545,7 @@ type NamedSnapshot struct {
 
 func (x *NamedSnapshot) Reset() {
 	*x = NamedSnapshot{}
-	mi := &file_settings_proto_msgTypes[5]
+	mi := &file_settings_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +557,7 @@ func (x *NamedSnapshot) String() string {
 func (*NamedSnapshot) ProtoMessage() {}
 
 func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[5]
+	mi := &file_settings_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +570,7 @@ func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedSnapshot.ProtoReflect.Descriptor instead.
 func (*NamedSnapshot) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{5}
+	return file_settings_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NamedSnapshot) GetId() string {
@@ -526,7 +619,7 @@ type StoredProfile struct {
 
 func (x *StoredProfile) Reset() {
 	*x = StoredProfile{}
-	mi := &file_settings_proto_msgTypes[6]
+	mi := &file_settings_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +631,7 @@ func (x *StoredProfile) String() string {
 func (*StoredProfile) ProtoMessage() {}
 
 func (x *StoredProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[6]
+	mi := &file_settings_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +644,7 @@ func (x *StoredProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredProfile.ProtoReflect.Descriptor instead.
 func (*StoredProfile) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{6}
+	return file_settings_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredProfile) GetName() string {
@@ -579,7 +672,7 @@ type BlockedUser struct {
 
 func (x *BlockedUser) Reset() {
 	*x = BlockedUser{}
-	mi := &file_settings_proto_msgTypes[7]
+	mi := &file_settings_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +684,7 @@ func (x *BlockedUser) String() string {
 func (*BlockedUser) ProtoMessage() {}
 
 func (x *BlockedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_settings_proto_msgTypes[7]
+	mi := &file_settings_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +697,7 @@ func (x *BlockedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedUser.ProtoReflect.Descriptor instead.
 func (*BlockedUser) Descriptor() ([]byte, []int) {
-	return file_settings_proto_rawDescGZIP(), []int{7}
+	return file_settings_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockedUser) GetUid() uint32 {
@@ -632,7 +725,7 @@ var File_settings_proto protoreflect.FileDescriptor
 
 const file_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x0esettings.proto\x12\aleasefs\x1a\vtypes.proto\"\x8c\x03\n" +
+	"\x0esettings.proto\x12\aleasefs\x1a\vtypes.proto\"\xd0\x03\n" +
 	"\fFirmSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x129\n" +
 	"\rblocked_users\x18\x02 \x03(\v2\x14.leasefs.BlockedUserR\fblockedUsers\x122\n" +
@@ -641,7 +734,16 @@ const file_settings_proto_rawDesc = "" +
 	"\x06quotas\x18\x05 \x03(\v2\x0e.leasefs.QuotaR\x06quotas\x12&\n" +
 	"\x06shares\x18\x06 \x03(\v2\x0e.leasefs.ShareR\x06shares\x123\n" +
 	"\baccounts\x18\a \x03(\v2\x17.leasefs.ConsoleAccountR\baccounts\x126\n" +
-	"\fsession_ends\x18\b \x03(\v2\x13.leasefs.SessionEndR\vsessionEnds\"k\n" +
+	"\fsession_ends\x18\b \x03(\v2\x13.leasefs.SessionEndR\vsessionEnds\x12B\n" +
+	"\x10bandwidth_limits\x18\t \x03(\v2\x17.leasefs.BandwidthLimitR\x0fbandwidthLimits\"\xc4\x01\n" +
+	"\x0eBandwidthLimit\x12\x16\n" +
+	"\x06office\x18\x01 \x01(\tR\x06office\x12\x1c\n" +
+	"\tdirection\x18\x02 \x01(\tR\tdirection\x12\x12\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\x12!\n" +
+	"\fstart_minute\x18\x04 \x01(\rR\vstartMinute\x12\x1d\n" +
+	"\n" +
+	"end_minute\x18\x05 \x01(\rR\tendMinute\x12&\n" +
+	"\x0fbits_per_second\x18\x06 \x01(\x04R\rbitsPerSecond\"k\n" +
 	"\x0eConsoleAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -697,32 +799,34 @@ func file_settings_proto_rawDescGZIP() []byte {
 	return file_settings_proto_rawDescData
 }
 
-var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_settings_proto_goTypes = []any{
 	(*FirmSettings)(nil),   // 0: leasefs.FirmSettings
-	(*ConsoleAccount)(nil), // 1: leasefs.ConsoleAccount
-	(*SessionEnd)(nil),     // 2: leasefs.SessionEnd
-	(*Share)(nil),          // 3: leasefs.Share
-	(*Quota)(nil),          // 4: leasefs.Quota
-	(*NamedSnapshot)(nil),  // 5: leasefs.NamedSnapshot
-	(*StoredProfile)(nil),  // 6: leasefs.StoredProfile
-	(*BlockedUser)(nil),    // 7: leasefs.BlockedUser
-	(*User)(nil),           // 8: leasefs.User
+	(*BandwidthLimit)(nil), // 1: leasefs.BandwidthLimit
+	(*ConsoleAccount)(nil), // 2: leasefs.ConsoleAccount
+	(*SessionEnd)(nil),     // 3: leasefs.SessionEnd
+	(*Share)(nil),          // 4: leasefs.Share
+	(*Quota)(nil),          // 5: leasefs.Quota
+	(*NamedSnapshot)(nil),  // 6: leasefs.NamedSnapshot
+	(*StoredProfile)(nil),  // 7: leasefs.StoredProfile
+	(*BlockedUser)(nil),    // 8: leasefs.BlockedUser
+	(*User)(nil),           // 9: leasefs.User
 }
 var file_settings_proto_depIdxs = []int32{
-	7, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
-	6, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
-	5, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
-	4, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
-	3, // 4: leasefs.FirmSettings.shares:type_name -> leasefs.Share
-	1, // 5: leasefs.FirmSettings.accounts:type_name -> leasefs.ConsoleAccount
-	2, // 6: leasefs.FirmSettings.session_ends:type_name -> leasefs.SessionEnd
-	8, // 7: leasefs.SessionEnd.holder:type_name -> leasefs.User
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 0: leasefs.FirmSettings.blocked_users:type_name -> leasefs.BlockedUser
+	7, // 1: leasefs.FirmSettings.profiles:type_name -> leasefs.StoredProfile
+	6, // 2: leasefs.FirmSettings.snapshots:type_name -> leasefs.NamedSnapshot
+	5, // 3: leasefs.FirmSettings.quotas:type_name -> leasefs.Quota
+	4, // 4: leasefs.FirmSettings.shares:type_name -> leasefs.Share
+	2, // 5: leasefs.FirmSettings.accounts:type_name -> leasefs.ConsoleAccount
+	3, // 6: leasefs.FirmSettings.session_ends:type_name -> leasefs.SessionEnd
+	1, // 7: leasefs.FirmSettings.bandwidth_limits:type_name -> leasefs.BandwidthLimit
+	9, // 8: leasefs.SessionEnd.holder:type_name -> leasefs.User
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_settings_proto_init() }
@@ -737,7 +841,7 @@ func file_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_settings_proto_rawDesc), len(file_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

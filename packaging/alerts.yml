@@ -32,6 +32,26 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.office }} has a save that has been uncommitted for {{ $value | humanizeDuration }}."}
+      - alert: LeasefsSlowOpens
+        expr: histogram_quantile(0.95, sum by (office, le) (rate(leasefs_edge_write_open_duration_seconds_bucket[10m]))) > 2
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "One in 20 opens for writing in {{ $labels.office }} takes over {{ $value | humanizeDuration }}."}
+      - alert: LeasefsSlowSaves
+        expr: histogram_quantile(0.95, sum by (office, le) (rate(leasefs_edge_save_duration_seconds_bucket[10m]))) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "One in 20 saves in {{ $labels.office }} takes over {{ $value | humanizeDuration }}."}
+      - alert: LeasefsCacheMisses
+        expr: sum by (office) (rate(leasefs_edge_cache_miss_bytes_total[1h])) > 0.5 * (sum by (office) (rate(leasefs_edge_read_bytes_total[1h])) > 1e6)
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "Most reads in {{ $labels.office }} wait for the link."}
+      - alert: LeasefsPrefetchWaste
+        expr: sum by (office) (rate(leasefs_edge_prefetch_read_bytes_total[6h])) < 0.1 * (sum by (office) (rate(leasefs_edge_prefetch_guessed_bytes_total[6h])) > 1e5)
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.office }} reads under a tenth of what it prefetches for its projects."}
       - alert: LeasefsDiskNearlyFull
         expr: leasefs_edge_cache_free_bytes / leasefs_edge_cache_limit_bytes < 0.1
         for: 5m

@@ -26,6 +26,7 @@ contents:
   - {src: packaging/*.service, dst: /lib/systemd/system/}
   - {src: packaging/*.toml, dst: /usr/share/leasefs/}
   - {src: packaging/alerts.yml, dst: /usr/share/leasefs/alerts.yml}
+  - {src: packaging/grafana.json, dst: /usr/share/leasefs/grafana.json}
   - {src: packaging/keepalived.conf, dst: /usr/share/leasefs/keepalived.conf}
   - {src: CHANGELOG.md, dst: /usr/share/doc/leasefs/CHANGELOG.md}
   - {src: README.md, dst: /usr/share/doc/leasefs/README.md}

@@ -36,6 +36,9 @@ func (e *edge) takeSample() *api.FilerSample {
 		MayLackSaves: e.machine.Status().MayLackSaves,
 	}
 	sample.CacheUsedBytes, sample.CacheLimitBytes = e.content.GetCacheUsage()
+	if status.IsMounted {
+		sample.Performance = e.services.recorder.LastInterval()
+	}
 	if !status.OldestUncommittedTime.IsZero() {
 		sample.OldestUncommittedAge = int64(time.Since(status.OldestUncommittedTime))
 	}
@@ -90,7 +93,10 @@ func (e *edge) prepareConsole() (start func(), err error) {
 	}
 	return func() {
 		history := &report.History{}
-		e.runPeriodically(firstReportDelay, report.Interval, func() { history.Add(e.config.Identity(), e.sendReport()) })
+		e.runPeriodically(firstReportDelay, report.Interval, func() {
+			e.services.recorder.EndInterval()
+			history.Add(e.config.Identity(), e.sendReport())
+		})
 		if listener != nil {
 			e.serveHTTP("serve console", listener, &http.Server{Handler: e.newConsole(password, history), ReadTimeout: scrapeTimeout})
 		}
@@ -133,6 +139,7 @@ func (e *edge) newConsole(password string, history *report.History) http.Handler
 			ListQuotas: e.firm.ListQuotas, SetQuota: e.setQuota, RemoveQuota: e.removeQuota,
 			ListShares: e.listShares, AddShare: e.addShare, RemoveShare: e.removeShare,
 			ListAccounts: e.firm.ListAccounts, AddAccount: e.firm.AddAccount, RemoveAccount: e.firm.RemoveAccount,
+			ListBandwidthLimits: e.firm.ListBandwidthLimits, SetBandwidthLimit: e.setBandwidthLimit, RemoveBandwidthLimit: e.firm.RemoveBandwidthLimit,
 			LogIn: e.firm.LogIn, FindRole: e.firm.FindRole, EndSession: e.endSession,
 		},
 		OpenClient: func(ctx context.Context) (*filer.Client, error) { return e.openClient(ctx, admin.Caller{}) },

@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/admin/enroll"
 	"leasefs/internal/admin/filer"
 	"leasefs/internal/admin/firm"
+	"leasefs/internal/admin/performance"
 	"leasefs/internal/core/control"
 	"leasefs/internal/edge/filestore"
 	"leasefs/internal/edge/outbox/replay"
@@ -31,13 +32,19 @@ type edge struct {
 	config      *config.Edge
 	controlConn *transport.Conn
 	hub         control.Caller
-	fileService *filer.Service
+	services    *services
 	firm        *firm.Service
 	packs       *bulk.Client
 	content     *filestore.Store
 	machine     *pair.Machine
 	samba       *smb.Server                    // nil without an SMB export
 	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
+}
+
+// services answer administrators.
+type services struct {
+	files    *filer.Service
+	recorder *performance.Recorder
 }
 
 // RunEdge runs a filer until ctx ends.
@@ -103,6 +110,8 @@ func (e *edge) start() error {
 		return fmt.Errorf("open content in %s: %w", directory, err)
 	}
 	e.pushClose("content", e.content.Close)
+	e.services = &services{files: filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser), recorder: performance.NewRecorder(e.countBytes)}
+	e.startPerformance()
 	e.machine, err = pair.New(pair.Config{
 		Machine:   e.config.Name,
 		Partner:   e.config.PartnerName,
@@ -137,7 +146,6 @@ func (e *edge) start() error {
 		primaryTerms.wait()
 	})
 	e.serveStatus(func(status *admin.Status) { status.Edge = e.describe() })
-	e.fileService = filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser)
 	e.serveFileMethods()
 	e.runPeriodically(0, firm.RefreshInterval/4, e.answerSessionEnds)
 	startConsole()

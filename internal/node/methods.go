@@ -80,5 +80,5 @@ func (e *edge) openClient(ctx context.Context, caller admin.Caller) (*filer.Clie
 		return nil, fmt.Errorf("%s %w %s: its role is %s; try its partner %s",
 			e.config.Name, admin.ErrNotServing, e.config.Office, e.machine.Status().Role, e.config.PartnerName)
 	}
-	return e.fileService.NewClient(ctx, officeFileSystem{fileSystem, e.machine}, caller), nil
+	return e.services.files.NewClient(ctx, officeFileSystem{fileSystem, e.machine}, caller), nil
 }

@@ -109,7 +109,8 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	}
 	defer l.reservation.reserve()
 	mountConfig := fuse.Config{
-		MountPoint: l.edge.config.MountPoint, FileSystem: userblock.New(fileSystem, l.edge.firm.IsBlocked), Hub: l.edge.hub, AdminSocket: l.edge.config.AdminSocket,
+		MountPoint: l.edge.config.MountPoint, FileSystem: l.edge.services.recorder.TimeCalls(userblock.New(fileSystem, l.edge.firm.IsBlocked)),
+		Hub: l.edge.hub, AdminSocket: l.edge.config.AdminSocket,
 		Logger: l.edge.logger, AdmitsUser: l.edge.config.AdmitsUnixAccount,
 	}
 	if l.edge.samba != nil {

@@ -49,8 +49,9 @@ func TestEnrollAndWatch(t *testing.T) {
 	require.Contains(t, metrics, `leasefs_edge_paired{node="leeds-a",office="leeds"} 1`)
 	require.Contains(t, metrics, `leasefs_edge_uncommitted_changes{node="leeds-a",office="leeds"} 0`)
 	alertRules := readFile(t, filepath.Join(harness.FindModuleRoot(), "packaging", "alerts.yml"))
-	for _, name := range regexp.MustCompile(`leasefs_\w+`).FindAllString(alertRules, -1) {
-		require.Contains(t, metrics, "\n"+name+"{", "a metric of the alert rules")
+	dashboard := readFile(t, filepath.Join(harness.FindModuleRoot(), "packaging", "grafana.json"))
+	for _, name := range regexp.MustCompile(`leasefs_\w+`).FindAllString(alertRules+dashboard, -1) {
+		require.Contains(t, metrics, "\n"+name+"{", "a metric of the alert rules or the dashboard")
 	}
 	ordinaryUser := d.asUser(61001)
 	ordinaryUser.requireFailure("needs root", "token", "create", "hub1", d.getConfigFlag("hub0"))

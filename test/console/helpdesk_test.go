@@ -105,7 +105,7 @@ func TestRolesHoldInEveryOfficeAndInAnOutage(t *testing.T) {
 		client := logIn(role)
 		for route, requiredIndex := range map[string]int{
 			"GET /locks": 0, "GET /activity": 0, "POST /locks": 1, "POST /conflicts": 1, "POST /history": 1, "POST /users": 1, "GET /download": 2,
-			"POST /activity": 2, "POST /quotas": 2, "POST /shares": 2, "POST /snapshots": 2, "GET /accounts": 2, "POST /accounts": 2,
+			"POST /activity": 2, "POST /performance": 2, "POST /quotas": 2, "POST /shares": 2, "POST /snapshots": 2, "GET /accounts": 2, "POST /accounts": 2,
 		} {
 			method, path, _ := strings.Cut(route, " ")
 			statusCode, _ := send(client, method, path, url.Values{"path": {"missing"}})

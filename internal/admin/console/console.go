@@ -60,6 +60,9 @@ type SettingsMethods struct {
 	LogIn                     func(name, password string) (admin.Login, error)
 	FindRole                  func(admin.Login) admin.Role
 
+	ListBandwidthLimits                     func() admin.BandwidthResponse
+	SetBandwidthLimit, RemoveBandwidthLimit func(admin.BandwidthLimit) (admin.BandwidthChange, error)
+
 	EndSession func(*filer.Client, admin.EndSessionRequest) (admin.Lock, error)
 }
 
@@ -82,6 +85,8 @@ func NewHandler(config Config) http.Handler {
 		private.Handle(pattern, c.requireRole(role, handler))
 	}
 	handle("GET /{$}", admin.RoleViewer, c.showOffices)
+	handle("GET /performance", admin.RoleViewer, c.showPerformance)
+	handle("POST /performance", admin.RoleAdministrator, c.changeBandwidthLimit)
 	handle("GET /locks", admin.RoleViewer, c.showLocks)
 	handle("POST /locks", admin.RoleHelpDesk, c.endSession)
 	handle("GET /conflicts", admin.RoleViewer, c.showConflicts)

@@ -27,7 +27,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 }).ParseFS(assets, "templates/*.html"))
 
 // pagePaths are the only targets of a redirect that a request can choose.
-var pagePaths = []string{"/", "/locks", "/conflicts", "/files", "/history", "/activity", "/usage", "/quotas", "/shares", "/snapshots", "/users", "/accounts"}
+var pagePaths = []string{"/", "/performance", "/locks", "/conflicts", "/files", "/history", "/activity", "/usage", "/quotas", "/shares", "/snapshots", "/users", "/accounts"}
 
 // page is the data of every template.
 type page struct {

@@ -35,10 +35,17 @@ func findShare(settings *api.FirmSettings, name string) (index int) {
 	return slices.IndexFunc(settings.Shares, func(share *api.Share) bool { return sharerules.IsSameName(share.Name, name) })
 }
 
+func checkOffice(office string, knownOffices []string) error {
+	if !slices.Contains(knownOffices, office) {
+		return fmt.Errorf("office %q is unknown; the offices are %s", office, strings.Join(knownOffices, ", "))
+	}
+	return nil
+}
+
 func checkShare(share *api.Share, request admin.ShareRequest, known ShareContext) error {
 	for _, office := range share.Offices {
-		if !slices.Contains(known.KnownOffices, office) {
-			return fmt.Errorf("office %q is unknown; the offices are %s", office, strings.Join(known.KnownOffices, ", "))
+		if err := checkOffice(office, known.KnownOffices); err != nil {
+			return err
 		}
 	}
 	if share.Path == "" && len(share.Offices) > 0 {

@@ -30,6 +30,7 @@ const (
 	ClassAwaited  Class = iota // a person waits for the bytes
 	ClassOrdinary              // a save
 	ClassPrefetch
+	ClassCount // of the classes above
 )
 
 // Priority orders transfers by Class, then by the shortest RemainingBytes of the whole file.

@@ -224,6 +224,9 @@ func (s *Store) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
 	s.fetcher.AddChunks(root, chunks)
 }
 
+// CountReads is fetch.Fetcher.CountReads.
+func (s *Store) CountReads() (readBytes, missedBytes uint64) { return s.fetcher.CountReads() }
+
 // GetPinProgress implements content.Store.
 func (s *Store) GetPinProgress(base *api.Content) (cachedBytes uint64, isOverLimit bool) {
 	return s.retention.GetPinProgress(base)

@@ -17,6 +17,7 @@ const (
 // Allowance limits wrong guesses. A plan of which one byte in 1+hitFactor is read is not limited.
 // The zero value is that of an office that has opened nothing.
 type Allowance struct {
+	hitBytes                  uint64
 	balanceBytes, earnedBytes int64
 	guessedBytes              map[namespace.Key]uint64 // that are charged and not yet read
 	unreadBytes               map[namespace.Key]uint64 // of the opened files
@@ -59,10 +60,14 @@ func (a *Allowance) NoteRead(key namespace.Key, byteCount uint64) {
 	if byteCount = min(byteCount, a.unreadBytes[key]); byteCount > 0 {
 		a.unreadBytes[key] -= byteCount
 		hitBytes := a.Refund(key, byteCount)
+		a.hitBytes += hitBytes
 		earnedBytes := int64(hitFactor*hitBytes + (byteCount-hitBytes)/missDivisor)
 		a.balanceBytes, a.earnedBytes = a.balanceBytes+earnedBytes, a.earnedBytes+earnedBytes
 	}
 }
+
+// HitBytes returns the guessed bytes that have ever been read.
+func (a *Allowance) HitBytes() uint64 { return a.hitBytes }
 
 // IsPartlyRead reports whether the readers of the file at key have stopped before its end, as after a preview.
 func (a *Allowance) IsPartlyRead(key namespace.Key) bool { return a.unreadBytes[key] > 0 }

@@ -58,6 +58,7 @@ type projectTable struct {
 	isOutdated   bool
 	isIncomplete bool // a file of the plan has been skipped or has failed
 	pendingCount int
+	guessedBytes uint64 // that the allowance has paid for
 	lastOpenTime time.Duration
 	changeTime   time.Duration // of the interests
 
@@ -121,6 +122,11 @@ func (p *Prefetcher) invalidatePlan() {
 		p.projects.isOutdated = true
 		p.projects.due.Broadcast()
 	}
+}
+
+// CountGuesses returns the bytes that were fetched for projects while users worked, and those of them that were read.
+func (p *Prefetcher) CountGuesses() (guessedBytes, readBytes uint64) {
+	return p.projects.guessedBytes, p.projects.allowance.HitBytes()
 }
 
 // WakePrefetchTasks lets the tasks notice that the file system has closed.
@@ -292,6 +298,7 @@ func (p *Prefetcher) awaitIdleFetch(fetch content.Fetch, entry *api.Entry, isCha
 		table.isIncomplete = true
 	}
 	if isCharged {
+		table.guessedBytes += min(fetchedBytes, root.GetSize())
 		table.allowance.Refund(namespace.DecodeKey(entry.GetKey()), root.GetSize()-min(fetchedBytes, root.GetSize()))
 	}
 	if p.refreshBudget().FinishFetch(root.GetSize(), fetchedBytes, p.monitor.ReadWallTime()) && !p.monitor.IsClosed() {

@@ -99,6 +99,13 @@ func (fs *FileSystem) SetShares(firmShares []*api.Share) {
 	}
 }
 
+// CountGuesses is prefetcher.Prefetcher.CountGuesses.
+func (fs *FileSystem) CountGuesses() (guessedBytes, readBytes uint64) {
+	fs.monitor.Lock()
+	defer fs.monitor.Unlock()
+	return fs.prefetcher.CountGuesses()
+}
+
 // ReturnLeases is manage.Manager.ReturnLeases.
 func (fs *FileSystem) ReturnLeases(timeout time.Duration) error {
 	return fs.manager.ReturnLeases(timeout)

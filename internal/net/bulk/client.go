@@ -120,6 +120,17 @@ func (c *Client) EstimateLink() packstore.LinkEstimate {
 	}
 }
 
+// SetRateLimits bounds all transfers, in bytes per second. 0 means no limit.
+func (c *Client) SetRateLimits(uploadRate, downloadRate float64) {
+	c.uploads.setLimit(uploadRate)
+	c.downloads.setLimit(downloadRate)
+}
+
+// CountBytes returns the bytes that have been delivered in each class.
+func (c *Client) CountBytes() (uploaded, downloaded [packstore.ClassCount]uint64) {
+	return c.uploads.countBytes(), c.downloads.countBytes()
+}
+
 // transfer is the direction-specific part of a call.
 type transfer interface {
 	// getSize returns the size, or the estimated size, of the next attempt.

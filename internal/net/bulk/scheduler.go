@@ -50,10 +50,12 @@ type scheduler struct {
 	tokenBytes float64 // negative after a grant that exceeded them
 	tokenTime  time.Duration
 	timer      *time.Timer
+	limit      float64                  // on the rate
+	classBytes [classPadding + 1]uint64 // delivered
 }
 
 func newScheduler(startTime time.Time) *scheduler {
-	s := &scheduler{startTime: startTime, pacer: newPacer()}
+	s := &scheduler{startTime: startTime, pacer: newPacer(), limit: math.Inf(1)}
 	s.timer = time.AfterFunc(math.MaxInt64, func() { s.update(func() {}) })
 	s.timer.Stop()
 	s.publishEstimateLocked()
@@ -69,12 +71,26 @@ func (s *scheduler) isIdle() bool {
 func (s *scheduler) getCapacity() float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.pacer.capacity
+	return min(s.pacer.capacity, s.limit)
 }
 
 func (s *scheduler) publishEstimateLocked() {
-	s.publishedCapacity.Store(int64(s.pacer.capacity))
+	s.publishedCapacity.Store(int64(min(s.pacer.capacity, s.limit)))
 	s.publishedRoundTrip.Store(int64(s.pacer.roundTrip))
+}
+
+// setLimit takes bytes per second, or 0 for no limit.
+func (s *scheduler) setLimit(limit float64) {
+	s.update(func() {
+		s.limit = cmp.Or(limit, math.Inf(1))
+		s.publishEstimateLocked()
+	})
+}
+
+func (s *scheduler) countBytes() [packstore.ClassCount]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return [packstore.ClassCount]uint64(s.classBytes[:])
 }
 
 func (s *scheduler) resetDelays() { s.update(s.pacer.resetDelays) }
@@ -144,7 +160,7 @@ func (s *scheduler) update(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
-	now, rate := time.Since(s.startTime), s.pacer.rate
+	now, rate := time.Since(s.startTime), min(s.pacer.rate, s.limit)
 	maxTokenBytes := rate * max(minBurstTime, s.pacer.computeTargetQueue()).Seconds()
 	if s.tokenBytes < maxTokenBytes {
 		s.tokenBytes = min(maxTokenBytes, s.tokenBytes+rate*(now-s.tokenTime).Seconds())
@@ -290,6 +306,7 @@ func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 		f.takenBytes = min(f.takenBytes, totalBytes)
 		deliveredBytes = min(deliveredBytes, f.takenBytes)
 		f.scheduler.usage.deliveredBytes += int64(deliveredBytes - f.deliveredBytes)
+		f.scheduler.classBytes[f.priority.Class] += uint64(max(0, deliveredBytes-f.deliveredBytes))
 		f.deliveredBytes = deliveredBytes
 	})
 }

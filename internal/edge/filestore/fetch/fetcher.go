@@ -51,11 +51,12 @@ type Config struct {
 
 // Fetcher downloads chunks into the cache, each only once however many readers need it.
 type Fetcher struct {
-	config      Config
-	nodes       *lru.Cache[chunk.Hash, *api.Content]
-	writer      *cacheWriter
-	overflow    *lru.Cache[chunk.Hash, []byte] // chunks that a full or failing disk did not take
-	readerCount atomic.Uint32
+	config                 Config
+	nodes                  *lru.Cache[chunk.Hash, *api.Content]
+	writer                 *cacheWriter
+	overflow               *lru.Cache[chunk.Hash, []byte] // chunks that a full or failing disk did not take
+	readerCount            atomic.Uint32
+	readBytes, missedBytes atomic.Uint64
 
 	mutex     sync.Mutex
 	downloads map[chunk.Hash]*download

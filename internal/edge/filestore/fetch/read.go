@@ -28,6 +28,11 @@ func NewConsumer(reader cache.Reader, getPriority packstore.PriorityFunc) *Consu
 // EndConsumer cancels the downloads that only ended needs. It does not block.
 func (f *Fetcher) EndConsumer(ended *Consumer) { f.endDemand(ended.demand) }
 
+// CountReads returns the bytes of ReadContent, and those of them that were not in this machine's cache yet.
+func (f *Fetcher) CountReads() (readBytes, missedBytes uint64) {
+	return f.readBytes.Load(), f.missedBytes.Load()
+}
+
 // ReadContent fills data from root at start, fetching all missing chunks together.
 func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, consumer *Consumer) error {
 	end := start + uint64(len(data))
@@ -42,6 +47,7 @@ func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, cons
 	defer chunkBuffers.Put(buffer)
 	var missing []*api.ChunkRef
 	var missingOffsets []uint64
+	var missedBytes uint64
 	err := f.Walk(root, start, end, consumer, func(offset uint64, ref *api.ChunkRef) error {
 		if chunk.IsHole(ref) {
 			clear(data[max(offset, start)-start : min(offset+ref.Length, end)-start])
@@ -53,12 +59,14 @@ func (f *Fetcher) ReadContent(data []byte, root *api.Content, start uint64, cons
 		if chunkData := f.GetLocal(ref, consumer.reader, buffer); chunkData != nil {
 			return copyPart(offset, ref, chunkData)
 		}
+		missedBytes += min(offset+ref.Length, end) - max(offset, start)
 		missing, missingOffsets = append(missing, ref), append(missingOffsets, offset)
 		return nil
 	})
-	if err != nil || len(missing) == 0 {
+	if f.readBytes.Add(uint64(len(data))); err != nil || len(missing) == 0 {
 		return err
 	}
+	f.missedBytes.Add(missedBytes)
 	return f.fetch(missing, consumer, func(index int, chunkData []byte) error {
 		return copyPart(missingOffsets[index], missing[index], chunkData)
 	})

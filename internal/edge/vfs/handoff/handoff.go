@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	maxSaveSteps    = 64
+	maxSaveSteps = 64
 	// progressInterval is how soon the waiting office hears of uploaded chunks.
 	progressInterval = 20 * time.Millisecond
 	// recallTimeout abandons a recall that the hub has stopped repeating.
