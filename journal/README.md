@@ -157,6 +157,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The console's answers after renames and failovers](console-renames-and-outcomes.md)
 - [The activity log, blocks and reverts](activity-and-revert.md)
 - [Usage, snapshots and quotas](space.md)
+- [An upgrade under load](upgrade-under-load.md)
 
 ## Structure of the code
 
