@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	staleTimeout = 5 * time.Minute
 	// cyclePause exceeds the 5 s after which rclone starts to upload a save.
 	cyclePause = 7 * time.Second
+	// The assembly's directories have as many files that it does not use.
+	assemblyPartCount, assemblyDirectoryCount, assemblyPartBytes = 200, 10, 100_000
+	// A save starts outageLeadTime after the link is cut, and the link returns outageRemainingTime later.
+	outageLeadTime, outageRemainingTime = 10 * time.Second, 20 * time.Second
 )
 
 // The rows of the comparison.
@@ -36,6 +41,8 @@ const (
 	rowLoadedCycle = "edit cycle, 1 MB, during an upload"
 	rowSpacedCycle = "edit cycle, 1 MB, during an upload, after a pause"
 	rowHandOff     = "hand-off, 200 MB, 1% changed"
+	rowAssembly    = "write-open and read of 200 parts from the other office"
+	rowOutage      = "save, 1 MB, 20 s before the end of an outage"
 )
 
 // peerSystem is one product as two offices see it.
@@ -45,6 +52,7 @@ type peerSystem struct {
 	uploader      workload.Client // another user of the first office
 	hasLocks      bool
 	setLinkRate   func(bitsPerSecond int64) error
+	setCut        func(isCut bool) error // of the first office's link
 	waitUploaded  func() error
 }
 
@@ -82,7 +90,7 @@ func (p Peers) Run(ctx context.Context, e *bench.Environment) error {
 			return err
 		}
 	}
-	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowMovedRead, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowSpacedCycle, rowHandOff} {
+	for _, row := range []string{rowRepeatOpen, rowMovedOpen, rowMovedRead, rowSmallCycle, rowLargeCycle, rowLoadedCycle, rowSpacedCycle, rowHandOff, rowAssembly, rowOutage} {
 		for _, own := range systems[:2] {
 			for _, peer := range systems[2:] {
 				ratio := float64(e.ComputeSeriesPercentile(row+": "+peer.name, 50)) / float64(e.ComputeSeriesPercentile(row+": "+own.name, 50))
@@ -131,6 +139,12 @@ func (r *peerRun) measureShortRows() error {
 func (r *peerRun) measureLongRows() error {
 	if err := r.measureRow(rowHandOff, r.measureHandOff); err != nil {
 		return err
+	}
+	if err := r.measureRow(rowOutage, r.measureSaveInOutage); err != nil {
+		return err
+	}
+	if err := r.measureAssembly(); err != nil {
+		return fmt.Errorf("%s: %w", rowAssembly, err)
 	}
 	return r.measureLoadedCycles()
 }
@@ -262,6 +276,62 @@ func (r *peerRun) measureHandOff() (time.Duration, error) {
 	}
 	_, err = r.touchCurrent(r.second, "model")
 	return time.Since(startTime), err
+}
+
+// measureSaveInOutage saves a file that was open before the outage, and then verifies it in the other office.
+func (r *peerRun) measureSaveInOutage() (time.Duration, error) {
+	file, _, err := r.open(r.first, "moved")
+	if err != nil {
+		return 0, err
+	}
+	if err := r.setCut(true); err != nil {
+		return 0, err
+	}
+	time.Sleep(outageLeadTime)
+	var healing errgroup.Group
+	healing.Go(func() error { time.Sleep(outageRemainingTime); return r.setCut(false) })
+	data, startTime := r.generate(bench.SmallFileBytes), time.Now()
+	err = r.save(r.first, "moved", file, data)
+	saveTime := time.Since(startTime)
+	if err := errors.Join(err, healing.Wait(), r.waitUploaded()); err != nil {
+		return 0, err
+	}
+	_, err = r.touchCurrent(r.second, "moved")
+	return saveTime, err
+}
+
+// measureAssembly opens the parts one after another, and keeps them open. It takes one sample, because
+// a filer would prefetch further assemblies before their opens.
+func (r *peerRun) measureAssembly() error {
+	r.env.LogProgress("%s: %s", r.name, rowAssembly)
+	var stems []string
+	for _, number := range rand.New(r.random).Perm(2 * assemblyPartCount) {
+		stem := fmt.Sprintf("assembly/%d/part%d", number%assemblyDirectoryCount, number)
+		stems, r.contents[stem] = append(stems, stem), r.generate(assemblyPartBytes)
+		if number < assemblyDirectoryCount {
+			if err := r.first.MakeDirectories(path.Dir(r.getPath(stem, ""))); err != nil {
+				return err
+			}
+		}
+	}
+	err := bench.RunForEach(context.Background(), stems, bench.TreeConcurrency, func(stem string) error {
+		return writePeerFile(r.first, r.getPath(stem, ".dwg"), r.contents[stem])
+	})
+	if err := errors.Join(err, r.waitUploaded()); err != nil {
+		return err
+	}
+	time.Sleep(bench.WarmUpTime) // the files then count as unused
+	var files []workload.ClientFile
+	startTime := time.Now()
+	for _, stem := range stems[:assemblyPartCount] {
+		file, _, err := r.open(r.second, stem)
+		if err != nil {
+			return err
+		}
+		files = append(files, file)
+	}
+	r.env.AddSamples(rowAssembly+": "+r.name, time.Since(startTime))
+	return bench.RunForEach(context.Background(), files, bench.TreeConcurrency, workload.ClientFile.Close)
 }
 
 func (r *peerRun) measureLoadedCycles() error {

@@ -53,7 +53,10 @@ func startLeasefsPeers(ctx context.Context, e *bench.Environment) ([]*peerSystem
 		first, second := workload.MountClient(c.Offices[0].Mount), workload.MountClient(c.Offices[1].Mount)
 		system := &peerSystem{
 			name: name, first: first, second: second, uploader: first, hasLocks: true,
-			setLinkRate:  func(bitsPerSecond int64) error { return c.SetLinkRate(ctx, bitsPerSecond, c.Offices...) },
+			setLinkRate: func(bitsPerSecond int64) error { return c.SetLinkRate(ctx, bitsPerSecond, c.Offices...) },
+			setCut: func(isCut bool) error {
+				return c.RunDev(ctx, map[bool]string{true: "cut", false: "heal"}[isCut], c.Offices[0].Name)
+			},
 			waitUploaded: func() error { return c.WaitCommitted(ctx) },
 		}
 		if systems = append(systems, system); len(systems) == 2 {
@@ -105,6 +108,14 @@ func (l officeLinks) setTypicalLinks(bitsPerSecond int64) error {
 	return nil
 }
 
+// setFirstCut is peerSystem.setCut.
+func (l officeLinks) setFirstCut(isCut bool) error {
+	conditions := l[0].Conditions()
+	conditions.IsCut = [2]bool{isCut, isCut}
+	l[0].SetConditions(conditions)
+	return nil
+}
+
 // centralServer is Samba on a bare directory, with the configuration that a filer uses.
 type centralServer struct {
 	officeLinks
@@ -138,7 +149,7 @@ func startCentralSamba(_ context.Context, e *bench.Environment) ([]*peerSystem, 
 	if err != nil {
 		return nil, err
 	}
-	system := &peerSystem{name: "samba", hasLocks: true, setLinkRate: central.setTypicalLinks, waitUploaded: func() error { return nil }}
+	system := &peerSystem{name: "samba", hasLocks: true, setLinkRate: central.setTypicalLinks, setCut: central.setFirstCut, waitUploaded: func() error { return nil }}
 	return []*peerSystem{system}, system.connectSMB(central.shares[0], central.shares[1])
 }
 
@@ -159,7 +170,7 @@ func startRclone(ctx context.Context, e *bench.Environment) ([]*peerSystem, erro
 	if err != nil {
 		return nil, err
 	}
-	system := &peerSystem{name: "rclone", setLinkRate: links.setTypicalLinks}
+	system := &peerSystem{name: "rclone", setLinkRate: links.setTypicalLinks, setCut: links.setFirstCut}
 	var sockets []string
 	for index, user := range []*workload.Client{&system.first, &system.second} {
 		mount := filepath.Join(directory, fmt.Sprint("mount", index))
