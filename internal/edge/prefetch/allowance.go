@@ -72,6 +72,12 @@ func (a *Allowance) HitBytes() uint64 { return a.hitBytes }
 // IsPartlyRead reports whether the readers of the file at key have stopped before its end, as after a preview.
 func (a *Allowance) IsPartlyRead(key namespace.Key) bool { return a.unreadBytes[key] > 0 }
 
+// IsRead reports whether the file at key has been read to its end.
+func (a *Allowance) IsRead(key namespace.Key) bool {
+	unreadBytes, isOpened := a.unreadBytes[key]
+	return isOpened && unreadBytes == 0
+}
+
 func (a *Allowance) makeRoom() {
 	if a.unreadBytes == nil || len(a.unreadBytes)+len(a.guessedBytes) >= maxAllowanceKeyCount {
 		a.guessedBytes, a.unreadBytes = map[namespace.Key]uint64{}, map[namespace.Key]uint64{}

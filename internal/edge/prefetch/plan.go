@@ -21,6 +21,7 @@ type File struct {
 	Key        namespace.Key
 	ContentID  string
 	Size       uint64
+	Office     string // that wrote it
 	modifyTime int64
 	likelihood float64 // expected opens
 }
@@ -48,7 +49,8 @@ func NewListing(entries []*api.Entry) (listing Listing) {
 			listing.subdirectoryIDs = append(listing.subdirectoryIDs, inode.GetFileId())
 		} else {
 			listing.files = append(listing.files, File{
-				Key: namespace.DecodeKey(entry.GetKey()), ContentID: inode.GetContentId(), Size: inode.GetContent().GetSize(), modifyTime: inode.GetModifyTime(),
+				Key: namespace.DecodeKey(entry.GetKey()), ContentID: inode.GetContentId(), Size: inode.GetContent().GetSize(),
+				Office: inode.GetAuthor().GetOffice(), modifyTime: inode.GetModifyTime(),
 			})
 		}
 	}

@@ -195,7 +195,8 @@ func (p *Prefetcher) sweepProjects() (nextPlanTime time.Duration) {
 		if !p.waitForSweepTurn(file.IsLikely(), nextPlanTime) {
 			return nextPlanTime
 		}
-		isCharged := p.areUsersWorking()
+		// A file that the office has written or read is no guess. It is likely and cached, so its charge would only displace the others.
+		isCharged := p.areUsersWorking() && file.Office != p.config.Office && !table.allowance.IsRead(file.Key)
 		if isCharged && (table.allowance.IsPartlyRead(file.Key) || !table.allowance.CanAfford(file.Size)) {
 			table.isIncomplete = true
 			continue
