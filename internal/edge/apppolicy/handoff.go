@@ -54,6 +54,11 @@ func (p *Policy) IsUsedOnlyByLostBranch(key namespace.Key) bool {
 // Such an application takes that file for the lock.
 func (p *Policy) IsLockingOwnerFile(name string) bool { return p.config.Patterns.IsClosingOwner(name) }
 
+// IsAdvisoryOwnerFile reports whether name is an owner file that only tells other users who has the document open.
+func (p *Policy) IsAdvisoryOwnerFile(name string) bool {
+	return p.config.Patterns.IsOwnerFile(name) && !p.IsLockingOwnerFile(name)
+}
+
 func (p *Policy) listClosingOwnerKeys(document namespace.Key) (keys []namespace.Key) {
 	for _, name := range p.config.Patterns.ListClosingOwners(document.Name) {
 		keys = append(keys, namespace.Key{DirectoryID: document.DirectoryID, Name: name})

@@ -59,6 +59,29 @@ func TestHandOffIsRefusedIfItsCommitKeepsFailing(t *testing.T) {
 	})
 }
 
+func TestOwnerFileThatCannotCommitFailsNoEditInAnotherOffice(t *testing.T) {
+	runWithStoreOutage(t, func(f *testCluster, store *failingStore, alice, bob user) {
+		viewSite := func(viewer user, text string) {
+			handle, _ := viewer.edit("site.dwg")
+			viewer.write("site.dwl", text)
+			f.world.Sleep(5 * time.Second)
+			require.Equal(t, text, viewer.read("site.dwl"))
+			viewer.unlink("site.dwl")
+			viewer.close(handle)
+		}
+		f.perth.Content = store
+		f.perth.restart()
+		f.world.Sleep(time.Minute)
+		viewSite(alice, "alice")
+		require.Less(t, f.measure(func() { viewSite(bob, "bob") }), 7*time.Second)
+		store.isDown = false
+		f.waitUntilConverged()
+		_, err := alice.lookup("site.dwl")
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+		require.Empty(t, alice.listVisibleCopies())
+	})
+}
+
 func TestHandOffOutlastsAShortStoreOutage(t *testing.T) {
 	runWithStoreOutage(t, func(f *testCluster, store *failingStore, _, bob user) {
 		f.world.Root().Go(func() {

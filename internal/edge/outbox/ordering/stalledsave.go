@@ -15,6 +15,9 @@ import (
 // stallProbeInterval lets a removal commit because it is awaited, and bounds the cost of FindStalledSave, which may visit the whole log.
 const stallProbeInterval = 2 * time.Second
 
+// ownerFileStallTimeout lets a small commit succeed beside one that fails.
+const ownerFileStallTimeout = 500 * time.Millisecond
+
 // StallProbe belongs to one wait for the commits of key.
 type StallProbe struct {
 	key     namespace.Key
@@ -51,9 +54,23 @@ func (o *Order) DetectStall(probe *StallProbe) bool {
 		probe.refusal = &filesystem.BusyError{Refusal: stalled.NewRefusal()}
 	} else if slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing() {
 		// The second case covers the waits for other names, such as the saves that a mutex guards.
-		probe.refusal = &filesystem.BusyError{Refusal: &api.Refusal{User: &api.User{Office: o.config.Office}, IsCommitFailing: true}}
+		probe.refusal = o.newFailingCommitError()
 	}
 	return probe.refusal != nil
+}
+
+func (o *Order) newFailingCommitError() *filesystem.BusyError {
+	return &filesystem.BusyError{Refusal: &api.Refusal{User: &api.User{Office: o.config.Office}, IsCommitFailing: true}}
+}
+
+// DetectRecallStall is DetectStall for a recall. While commits fail, it soon gives up on the removal of an advisory owner
+// file. The other office then makes its own without the lease, and blocks that directory until it is told so.
+func (o *Order) DetectRecallStall(probe *StallProbe) bool {
+	if last := o.log.GetLast(probe.key); probe.refusal == nil && last != nil && last.IsDeletion() && o.policy.IsAdvisoryOwnerFile(probe.key.Name) &&
+		o.monitor.Now()-probe.progressTime > ownerFileStallTimeout && o.isAnyCommitFailing() {
+		probe.refusal = o.newFailingCommitError()
+	}
+	return o.DetectStall(probe)
 }
 
 // listAwaitedGroups returns the groups of key, of its journals and of its ending branch, and their predecessors.

@@ -162,7 +162,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			s.monitor.Changed().WaitTimeout(monitor.PollInterval)
 			continue
 		case held == nil && s.leaseTable.GetWaitingFence(key) != 0 && s.log.GetLast(key) != nil: // the hub waits for a commit
-			if s.ordering.DetectStall(probe) {
+			if s.ordering.DetectRecallStall(probe) {
 				s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: probe.Refusal().Refusal})
 				return
 			}
@@ -236,7 +236,7 @@ func (s *Server) handleRecall(ref leaseclient.Ref, running *leases.Recall) {
 			s.leases.ReleaseAfter(sent, append(s.idleLeases.ListSetLeases(held, sent...), s.idleLeases.ListCoveringTransientLease(held)...)...)
 			return
 		}
-		if s.ordering.DetectStall(probe) {
+		if s.ordering.DetectRecallStall(probe) {
 			s.hubCalls.AnswerRecall(ref, &api.AnswerRecallRequest{Refusal: probe.Refusal().Refusal})
 			return
 		}

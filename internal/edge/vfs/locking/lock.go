@@ -256,7 +256,9 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 		if (isHolderUnreachable || errors.Is(err, filesystem.ErrCutOff)) && l.policy.IsOwnTemporary(op.UID, key) && !l.policy.MayShowOutdatedVersion(op, name) {
 			return l.lockWhileCutOff(op, name)
 		}
-		if isHolderUnreachable && (l.edits.FindDocumentSession(key) != nil && name.Role == editsession.Companion || l.policy.MayChangeAsBackup(op, name)) {
+		isCompanion := l.edits.FindDocumentSession(key) != nil && name.Role == editsession.Companion
+		if isHolderUnreachable && (isCompanion || l.policy.MayChangeAsBackup(op, name)) ||
+			isBusy && busy.Refusal.GetIsCommitFailing() && isCompanion && l.policy.IsAdvisoryOwnerFile(key.Name) {
 			return l.lockWhileCutOff(op, name) // neither an owner file nor a backup fails its document
 		}
 		if errors.Is(err, filesystem.ErrCutOff) {
