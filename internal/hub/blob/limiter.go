@@ -59,6 +59,7 @@ type limitedStore struct {
 	officeCounts            map[string]int
 	startCount              int
 	decreaseTime            time.Time // of limit
+	outageTime              time.Time // when a stream last failed after storeStallTimeout
 	progressTime            time.Time // of the last answer, or of the first request after it
 	isAnswered              bool      // no request has started since the last answer
 }
@@ -94,6 +95,15 @@ func (s *limitedStore) measureStall() time.Duration {
 		return 0
 	}
 	return time.Since(s.progressTime)
+}
+
+func (s *limitedStore) noteOutage() { s.update(func() { s.outageTime = time.Now() }) }
+
+// isInOutage lapses unless streams that wait in full keep failing, so a store that returns slow is used again.
+func (s *limitedStore) isInOutage() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.outageTime.After(s.progressTime) && time.Since(s.outageTime) < 2*storeStallTimeout
 }
 
 func (s *limitedStore) runRequest(ctx context.Context, window *backgroundWindow, call func() (byteCount int, err error)) error {

@@ -33,12 +33,15 @@ const (
 	// hangs among others that do not is bounded by storeTimeout.
 	storeStallTimeout = 20 * time.Second
 	storeTimeout      = 5 * time.Minute
+	// While streams keep failing like that, a download waits only for outageTimeout, because a user waits through its repetitions.
+	outageTimeout = time.Second
 	// idleTimeout frees the memory of a stream that the filer has preempted or abandoned.
 	idleTimeout = time.Minute
 )
 
 var (
 	errInvalidRequest = errors.New("invalid request")
+	errStoreStalled   = fmt.Errorf("the object store has completed no request for %s", storeStallTimeout)
 	padding           [2 << 20]byte // never written
 )
 
@@ -267,7 +270,10 @@ func (s *Server) runWithHeartbeat(ctx context.Context, origin *caller, memory *r
 			return fmt.Errorf("wait up to %s for the object store: %w", storeTimeout, ctx.Err())
 		case <-ticks:
 			if min(time.Since(startTime), s.store.measureStall()) >= storeStallTimeout {
-				return fmt.Errorf("the object store has completed no request for %s", storeStallTimeout)
+				s.store.noteOutage()
+				return errStoreStalled
+			} else if !origin.isUpload && time.Since(startTime) >= outageTimeout && s.store.isInOutage() {
+				return errStoreStalled
 			}
 			if err := sendHeartbeat(); err != nil {
 				return err

@@ -75,6 +75,29 @@ func (c busyConnection) NewStream(ctx context.Context, description *grpc.StreamD
 	return c.Connection.NewStream(ctx, description, method, options...)
 }
 
+func TestDownloadFailsSoonInAKnownOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, wanem.Conditions{})
+		p, returned := newTestPack(1), make(chan struct{})
+		f.store.setHook(func() error {
+			<-returned
+			time.Sleep(3 * time.Second)
+			return nil
+		})
+		var readTime time.Duration
+		for range 4 { // each hub node notices by itself
+			startTime := time.Now()
+			require.ErrorIs(t, f.verifyRead(t.Context(), p.requests, ordinaryPriority, nil), packstore.ErrUnavailable)
+			readTime = time.Since(startTime)
+		}
+		require.Less(t, readTime, 2*stallTimeout)
+		close(returned)
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, f.verifyRead(t.Context(), p.requests, ordinaryPriority, nil), packstore.ErrNotFound, "a slow store is used again")
+	})
+}
+
 func TestBusyHubIsNotAnOutage(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
