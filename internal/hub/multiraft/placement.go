@@ -25,7 +25,7 @@ type placementState struct {
 	// betterLeader has been preferable to this node for betterTicks without a break.
 	betterLeader string
 	betterTicks  int
-	window       int // how many batches of proposals may await a quorum
+	window       int // how many batches of proposals, or rounds of reads, may await a quorum
 }
 
 // selectReplicas returns the nodes that hold a group: five of five or more nodes, otherwise up to three.

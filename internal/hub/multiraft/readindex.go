@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 )
@@ -11,8 +12,8 @@ const readRetryTicks = 2 * heartbeatTicks
 
 // readRounds lets the concurrent callers of ConfirmLeadership share one ReadIndex. It is guarded by Host.mutex.
 type readRounds struct {
-	next          *request   // collects callers while sent is in flight
-	sent          *request   // awaits a quorum
+	next          *request   // collects callers while the window of sent is full
+	sent          []*request // await a quorum, oldest first
 	awaitingApply []*request // confirmed rounds, by index
 	tickCount     int        // since the last ReadIndex of sent
 }
@@ -25,30 +26,32 @@ func (r *readRounds) joinNext(newRequest func() *request) *request {
 	return r.next
 }
 
-func (r *readRounds) startNext(node *raft.RawNode) {
-	if r.next != nil && r.sent == nil {
-		r.sent, r.next = r.next, nil
+func (r *readRounds) startNext(node *raft.RawNode, window int) {
+	if r.next != nil && len(r.sent) < max(window, 1) {
+		r.sent, r.next = append(r.sent, r.next), nil
 		r.requestReadIndex(node)
 	}
 }
 
 func (r *readRounds) tick(node *raft.RawNode) {
-	if r.tickCount++; r.sent != nil && r.tickCount >= readRetryTicks {
+	if r.tickCount++; len(r.sent) > 0 && r.tickCount >= readRetryTicks {
 		r.requestReadIndex(node)
 	}
 }
 
 func (r *readRounds) requestReadIndex(node *raft.RawNode) {
 	r.tickCount = 0
-	node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sent.id))
+	node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.sent[len(r.sent)-1].id))
 }
 
+// observeReadStates also confirms the earlier rounds, whose callers have been waiting since before the confirmed one.
 func (r *readRounds) observeReadStates(readStates []raft.ReadState) {
 	for _, readState := range readStates {
-		if r.sent != nil && r.sent.id == binary.BigEndian.Uint64(readState.RequestCtx) {
-			r.sent.index = readState.Index
-			r.awaitingApply, r.sent = append(r.awaitingApply, r.sent), nil
+		confirmedCount := 1 + slices.IndexFunc(r.sent, func(round *request) bool { return round.id == binary.BigEndian.Uint64(readState.RequestCtx) })
+		for _, round := range r.sent[:confirmedCount] {
+			round.index = readState.Index
 		}
+		r.awaitingApply, r.sent = append(r.awaitingApply, r.sent[:confirmedCount]...), r.sent[confirmedCount:]
 	}
 }
 
@@ -60,7 +63,7 @@ func (r *readRounds) finishAppliedLocked(appliedIndex uint64) {
 }
 
 func (r *readRounds) failAllLocked() {
-	for _, round := range append(r.awaitingApply, r.sent, r.next) {
+	for _, round := range append(slices.Concat(r.awaitingApply, r.sent), r.next) {
 		if round != nil {
 			round.finishLocked(nil, ErrNotLeader)
 		}

@@ -102,10 +102,15 @@ func TestBusyLeaderNeedsOneRoundTripToItsQuorum(t *testing.T) {
 		c.settle(roundTrip)
 		leader := c.findLeader(0)
 		var durations []time.Duration
-		for range count {
+		for index := range count {
 			leader.process.Go(func() {
 				startTime := c.world.Now()
-				assert.True(t, c.tryWrite(leader, 0, 0))
+				if index%2 == 0 {
+					assert.True(t, c.tryWrite(leader, 0, 0))
+				} else {
+					_, err := leader.host.Group(0).ConfirmLeadership(time.Second)
+					assert.NoError(t, err)
+				}
 				durations = append(durations, c.world.Now()-startTime)
 			})
 			c.world.Sleep(7 * time.Millisecond)

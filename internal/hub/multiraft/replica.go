@@ -178,7 +178,7 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 func (r *replica) processReadyLocked() {
 	for {
 		r.submitProposalsLocked()
-		if r.readRounds.startNext(r.node); !r.node.HasReady() {
+		if r.readRounds.startNext(r.node, r.placement.window); !r.node.HasReady() {
 			break
 		}
 		ready := r.node.Ready()
