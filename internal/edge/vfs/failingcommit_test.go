@@ -74,6 +74,10 @@ func TestOwnerFileThatCannotCommitFailsNoEditInAnotherOffice(t *testing.T) {
 		f.world.Sleep(time.Minute)
 		viewSite(alice, "alice")
 		require.Less(t, f.measure(func() { viewSite(bob, "bob") }), 7*time.Second)
+		for range 3 {
+			viewSite(alice, "alice")
+			viewSite(bob, "bob")
+		}
 		store.isDown = false
 		f.waitUntilConverged()
 		_, err := alice.lookup("site.dwl")

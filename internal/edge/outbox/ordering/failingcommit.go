@@ -22,6 +22,9 @@ type failingCommit struct {
 
 // NoteCommitAttempt follows each attempt to commit group. A persistent error, a wait for a lease and a cut have their own limits.
 func (o *Order) NoteCommitAttempt(group *oplog.Group, err error) {
+	if err == nil {
+		o.commitTime = o.monitor.Now()
+	}
 	_, needsLease := o.leaseWaits[group]
 	if err == nil || committer.IsPersistent(err) || needsLease || len(group.Records) == 0 || !o.hub.GetShard(group.Records[0].Key().DirectoryID).IsConnected() {
 		delete(o.failingCommits, group)

@@ -47,6 +47,7 @@ type Order struct {
 	policy     *apppolicy.Policy
 
 	failingCommits map[*oplog.Group]failingCommit
+	commitTime     time.Duration                  // of the last attempt that succeeded
 	outdatedUntil  time.Duration                  // an adapter may cache what the change feed has replaced
 	sections       []*criticalSection             // oldest first
 	leaseWaits     map[*oplog.Group]time.Duration // since when each commit has needed a lease; see BeginLeaseWait

@@ -15,9 +15,6 @@ import (
 // stallProbeInterval lets a removal commit because it is awaited, and bounds the cost of FindStalledSave, which may visit the whole log.
 const stallProbeInterval = 2 * time.Second
 
-// ownerFileStallTimeout lets a small commit succeed beside one that fails.
-const ownerFileStallTimeout = 500 * time.Millisecond
-
 // StallProbe belongs to one wait for the commits of key.
 type StallProbe struct {
 	key     namespace.Key
@@ -63,11 +60,11 @@ func (o *Order) newFailingCommitError() *filesystem.BusyError {
 	return &filesystem.BusyError{Refusal: &api.Refusal{User: &api.User{Office: o.config.Office}, IsCommitFailing: true}}
 }
 
-// DetectRecallStall is DetectStall for a recall. While commits fail, it soon gives up on the removal of an advisory owner
+// DetectRecallStall is DetectStall for a recall. While no commit succeeds, it gives up at once on the removal of an advisory owner
 // file. The other office then makes its own without the lease, and blocks that directory until it is told so.
 func (o *Order) DetectRecallStall(probe *StallProbe) bool {
 	if last := o.log.GetLast(probe.key); probe.refusal == nil && last != nil && last.IsDeletion() && o.policy.IsAdvisoryOwnerFile(probe.key.Name) &&
-		o.monitor.Now()-probe.progressTime > ownerFileStallTimeout && o.isAnyCommitFailing() {
+		o.monitor.Now()-o.commitTime > failingCommitTimeout && o.isAnyCommitFailing() {
 		probe.refusal = o.newFailingCommitError()
 	}
 	return o.DetectStall(probe)
