@@ -44,6 +44,13 @@ func (s *Session) IsOnlyRecoveredBy(uid uint32) bool {
 	return len(s.base.Members) == 1 && s.base.Members[0].UID == uid && s.base.Members[0].Phase == editsession.Recovered && s.base.Content == editsession.Intact
 }
 
+// CanEndFor is IsOnlyRecoveredBy, except that it disregards the lost handles of other users' local programs, which cannot resume them.
+func (s *Session) CanEndFor(uid uint32) bool {
+	return len(s.base.Members) > 0 && s.base.Content == editsession.Intact && !slices.ContainsFunc(s.base.Members, func(member editsession.Member) bool {
+		return member.Phase != editsession.Recovered || member.UID != uid && member.HadShareMode
+	})
+}
+
 // ListJournalKeys returns the names that the journals of database can have.
 func ListJournalKeys(database namespace.Key) (keys []namespace.Key) {
 	for _, name := range namespace.ListJournalNames(database.Name) {

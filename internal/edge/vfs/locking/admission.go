@@ -34,11 +34,13 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 	own := l.edits.GetSession(name.Key)
 	// An SMB client reopens its lost handles without telling its application, whose writes must not land on another set.
 	beginsNewEdit := func(lost *edits.Session) bool {
-		return op.ReadsContent && lost.IsOnlyRecoveredBy(op.UID) && (!op.IsRemote || !lost.State().Members[0].HadShareMode)
+		member, isMember := lost.State().FindMember(op.UID)
+		return op.ReadsContent && isMember && member.Phase == editsession.Recovered && lost.State().Content == editsession.Intact &&
+			(!op.IsRemote || !member.HadShareMode)
 	}
 	isNewEdit := own != nil && beginsNewEdit(own)
 	isFirstLoad := op.ReadsContent && own == nil || isNewEdit
-	sessions := l.sets.ListBranchSessions(branch)
+	sessions, isConnected := l.sets.ListBranchSessions(branch), l.hub.GetShard(name.Key.DirectoryID).IsConnected()
 	if op.ReadsContent && own != nil && own.State().HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
 		return false, nil // a second program begins a new edit, so the rule for a single document applies
 	}
@@ -48,10 +50,12 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 		isOwn, isInUse := isMember && (mayLoad || !isFirstLoad) || name.Intent == call.IntentAttributes, l.policy.IsInUse(edited)
 		switch {
 		case edited.Key() == name.Key:
+			if isNewEdit && isConnected && edited.CanEndFor(op.UID) && len(edited.State().Members) > 1 { // the request itself ends a single one
+				recovered = append(recovered, edited)
+			}
 		case isOwn && (isInUse || !branch.WasClosed(name.Key.Name) && l.edits.GetSession(name.Key) == nil && l.log.GetLast(name.Key) == nil):
 			return true, nil
-		case edited.IsOnlyRecoveredBy(op.UID) && (isNewEdit || own == nil && beginsNewEdit(edited)) &&
-			l.hub.GetShard(name.Key.DirectoryID).IsConnected():
+		case edited.CanEndFor(op.UID) && (isNewEdit || own == nil && beginsNewEdit(edited)) && isConnected:
 			recovered = append(recovered, edited)
 		case isInUse:
 			err = &filesystem.BusyError{Refusal: edited.NewRefusal()}
@@ -135,6 +139,9 @@ func (l *Locker) requestAdmission(op *call.Operation, name *call.Name) (isAdmitt
 		event.Kind = editsession.RequestAttributes
 	case call.IntentOpen:
 		isOnBranch, _ := l.followsBranch(op, name) // LockName reports a refusal
+		if l.edits.GetSession(name.Key) != edited {
+			return false, nil
+		}
 		event = l.newOpenRequest(op, edited, name.FollowsSaveStep || isOnBranch)
 		// A restored hub renews the term of an office before it serves it.
 		event.MayBeExpired = !event.IsConnected && (shard.MayHaveExpired() || shard.HasListedLeases() && l.leaseTable.GetFence(name.Key) != edited.State().Fence)
