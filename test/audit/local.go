@@ -30,9 +30,12 @@ func runLocalAudit(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.runSteps("down"), cluster.controlStore("kill")) }()
-	if _, err := runProgram(o.binary, "dev", "up", "--detach", "--smb", "--smb-users", strconv.Itoa(len(userNames)), "--directory", cluster.directory,
-		"--hub-rtt", o.hubRoundTrip, "--offices", strconv.Itoa(o.officeCount), "--shards", "4", "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
-		"--cache-size", "64MiB", "--collection-interval", "1m", "--object-store", storeURL); err != nil {
+	upArguments := []string{
+		"dev", "up", "--detach", "--smb", "--smb-users", strconv.Itoa(len(userNames)), "--directory", cluster.directory,
+		"--offices", strconv.Itoa(o.officeCount), "--shards", "4", "--rtt", "30ms..250ms", "--lease-term", o.term.String(),
+		"--cache-size", "64MiB", "--collection-interval", "1m", "--object-store", storeURL,
+	}
+	if _, err := runProgram(o.binary, append(upArguments, o.upFlags...)...); err != nil {
 		return err
 	}
 	status, err := cluster.getStatus()

@@ -23,7 +23,7 @@ const passwordVariable = "LEASEFS_AUDIT_SMB_PASSWORD"
 
 type options struct {
 	binary, minio, directory string
-	hubRoundTrip             string
+	upFlags                  []string
 	office, mount            string
 	smbAddresses             []string
 	officeCount              int
@@ -55,7 +55,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.minio, "minio", "minio", "run: the MinIO executable")
 	flags.StringVar(&o.directory, "directory", "leasefs-audit", "run: a new directory for the cluster, which all users can reach")
 	flags.IntVar(&o.officeCount, "offices", 4, "run: the number of offices")
-	flags.StringVar(&o.hubRoundTrip, "hub-rtt", "0s", "run: the round trip between hub nodes, as for leasefs dev up")
+	flags.StringArrayVar(&o.upFlags, "up-flag", nil, "run: a further flag of leasefs dev up, such as --loss=1% or --hub-rtt=30ms..80ms")
 	flags.BoolVar(&o.hasFaults, "faults", true, "run: inject faults")
 	flags.DurationVar(&o.term, "lease-term", 10*time.Second, "run, check: the lease term")
 	flags.DurationVar(&o.duration, "duration", 5*time.Minute, "run, load: the duration of the load")
