@@ -111,7 +111,7 @@ func (l *primaryTermLoop) serveMount(ctx context.Context, fileSystem *vfs.FileSy
 	mountConfig := fuse.Config{
 		MountPoint: l.edge.config.MountPoint, FileSystem: l.edge.services.recorder.TimeCalls(userblock.New(fileSystem, l.edge.firm.IsBlocked)),
 		Hub: l.edge.hub, AdminSocket: l.edge.config.AdminSocket,
-		Logger: l.edge.logger, AdmitsUser: l.edge.config.AdmitsUnixAccount,
+		Logger: l.edge.logger, AdmitsUser: l.edge.config.AdmitsUnixAccount, IsCached: l.edge.content.SeemsCached,
 	}
 	if l.edge.samba != nil {
 		mountConfig.Samba, mountConfig.CacheControl = l.edge.samba, fileSystem

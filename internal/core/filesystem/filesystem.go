@@ -285,7 +285,8 @@ type Subscriber func(RemoteChange)
 type RemoteChange struct {
 	Path                 string
 	IsCreated, IsDeleted bool
-	IsPrivate            bool // a watch may learn that something has changed, but no part of Path
+	FormerName           string // with IsCreated: the name in the same directory that the file was renamed from
+	IsPrivate            bool   // a watch may learn that something has changed, but no part of Path
 }
 
 // Status summarizes an office.

@@ -224,6 +224,9 @@ func (s *Store) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
 	s.fetcher.AddChunks(root, chunks)
 }
 
+// SeemsCached is fetch.Fetcher.SeemsCached.
+func (s *Store) SeemsCached(root *api.Content) bool { return s.fetcher.SeemsCached(root) }
+
 // CountReads is fetch.Fetcher.CountReads.
 func (s *Store) CountReads() (readBytes, missedBytes uint64) { return s.fetcher.CountReads() }
 

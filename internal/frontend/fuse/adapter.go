@@ -3,6 +3,7 @@ package fuse
 import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/frontend/clientcache"
@@ -21,6 +22,7 @@ type adapter struct {
 	fileSystem  *placeholderFileSystem
 	connection  *device.Connection
 	adminSocket string
+	isCached    func(*api.Content) bool // may be nil
 
 	requests       *requestParser
 	errnos         *errorConverter
@@ -40,7 +42,7 @@ func newAdapter(config Config, connection *device.Connection) *adapter {
 	fileSystem, clients := &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)}, newClientTable()
 	a := &adapter{
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(), fileSystem: fileSystem, connection: connection,
-		adminSocket: config.AdminSocket, smbd: smbd.NewObserver(),
+		adminSocket: config.AdminSocket, isCached: config.IsCached, smbd: smbd.NewObserver(),
 	}
 	if config.Samba != nil {
 		a.breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)

@@ -19,6 +19,7 @@ import (
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 
+	"leasefs/api"
 	"leasefs/internal/core/access/ntacl"
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
@@ -62,6 +63,7 @@ type Config struct {
 	AdminSocket  string                  // the value of XattrAdminSocket
 	Samba        Samba                   // nil if the mount is not exported
 	CacheControl filesystem.CacheControl // of FileSystem; required with Samba
+	IsCached     func(*api.Content) bool // SMB clients see other files as offline; nil for all
 	AdmitsUser   func(uid uint32) bool   // for local programs of users other than root; nil admits all
 	Logger       *slog.Logger            // nil selects the default
 }

@@ -124,6 +124,9 @@ func (a *adapter) readXattr(origin request, name string) ([]byte, error) {
 	}
 	if name == access.DOSXattrName && origin.isSamba {
 		a.caches.trackDOSRead(origin, attributes)
+		if committed := attributes.Inode.GetContent(); a.isCached != nil && committed.GetSize() == attributes.Size && !a.isCached(committed) {
+			return access.SetOfflineAttribute(findXattr(attributes.Inode, name).GetValue(), true), nil
+		}
 	}
 	if xattr := findXattr(attributes.Inode, name); xattr != nil {
 		return xattr.GetValue(), nil
@@ -166,6 +169,9 @@ func (a *adapter) SetXAttr(cancel <-chan struct{}, in *gofuse.SetXAttrIn, name s
 		mode = filesystem.XattrCreate
 	} else if in.Flags&unix.XATTR_REPLACE != 0 {
 		mode = filesystem.XattrReplace
+	}
+	if name == access.DOSXattrName { // clients write back the attributes that they have read
+		value = access.SetOfflineAttribute(value, false)
 	}
 	origin := a.requests.parseChangeRequest(cancel, &in.InHeader)
 	set := func(origin request) error {

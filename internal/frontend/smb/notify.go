@@ -24,6 +24,7 @@ const (
 	messageNotifyTrigger = 0x031b
 
 	actionAdded, actionRemoved, actionModified = 1, 2, 3
+	actionOldName, actionNewName               = 4, 5
 
 	filterNames    = 0x001 | 0x002                         // file name, directory name
 	filterContents = 0x004 | 0x008 | 0x010 | 0x040 | 0x100 // attributes, size, last write, creation, security
@@ -69,8 +70,11 @@ func (n *notifier) send(owner *instance, change filesystem.RemoteChange) (err er
 		}
 	}
 	now := time.Now()
-	if err = n.connection.SetWriteDeadline(now.Add(notifyTimeout)); err == nil {
-		_, err = n.connection.Write(encodeTrigger(n.processID, now, change))
+	err = n.connection.SetWriteDeadline(now.Add(notifyTimeout))
+	for _, next := range listTriggers(change) {
+		if err == nil {
+			_, err = n.connection.Write(next.encode(n.processID, now))
+		}
 	}
 	if err != nil { // smbd replaces a notifyd that has ended
 		n.connection.Close()
@@ -105,19 +109,31 @@ func findNotifyDaemon(sessionID int) (uint64, error) {
 	return 0, errors.New("notifyd is not running")
 }
 
-func encodeTrigger(processID uint64, now time.Time, change filesystem.RemoteChange) []byte {
-	action, filter := uint32(actionModified), uint32(filterContents)
-	if change.IsDeleted {
-		action, filter = actionRemoved, filterNames
-	} else if change.IsCreated {
-		action, filter = actionAdded, filterNames
-	}
+// trigger is one event for notifyd. Its path is relative to the root.
+type trigger struct {
+	action, filter uint32
+	path           string
+}
+
+func listTriggers(change filesystem.RemoteChange) []trigger {
 	if change.IsPrivate {
-		change.Path = path.Join(path.Dir(change.Path), unencodableName)
+		change.Path, change.FormerName = path.Join(path.Dir(change.Path), unencodableName), ""
 	}
+	switch {
+	case change.FormerName != "":
+		return []trigger{{actionOldName, filterNames, path.Join(path.Dir(change.Path), change.FormerName)}, {actionNewName, filterNames, change.Path}}
+	case change.IsDeleted:
+		return []trigger{{actionRemoved, filterNames, change.Path}}
+	case change.IsCreated:
+		return []trigger{{actionAdded, filterNames, change.Path}}
+	}
+	return []trigger{{actionModified, filterContents, change.Path}}
+}
+
+func (t trigger) encode(processID uint64, now time.Time) []byte {
 	message := encodeMessage(processID, messageNotifyTrigger, struct {
 		Seconds, Nanoseconds int64
 		Action, Filter       uint32
-	}{now.Unix(), int64(now.Nanosecond()), action, filter})
-	return append(message, sharePath+"/"+change.Path+"\x00"...)
+	}{now.Unix(), int64(now.Nanosecond()), t.action, t.filter})
+	return append(message, sharePath+"/"+t.path+"\x00"...)
 }

@@ -39,6 +39,25 @@ func (f *Fetcher) VisitLocalManifest(root *api.Content, visit func(*api.ChunkRef
 	})
 }
 
+// SeemsCached reports whether this machine has the first, the middle and the last byte of root. It downloads nothing.
+func (f *Fetcher) SeemsCached(root *api.Content) bool {
+	size, isCached := root.GetSize(), true
+	for _, offset := range [...]uint64{size / 2, 0, size - 1} {
+		if size == 0 || !isCached {
+			break
+		}
+		_ = chunk.Walk(root, offset, offset+1, func(parent *api.Content, index int) (*api.Content, error) { // an invalid manifest is reported to its reader
+			node := f.GetLocalNode(parent.Chunks[index], cache.NoReader)
+			isCached = node != nil
+			return node, nil
+		}, func(_ uint64, ref *api.ChunkRef) error {
+			isCached = f.IsLocal(ref)
+			return nil
+		})
+	}
+	return isCached
+}
+
 // ListChunks implements content.ChunkLister.
 func (f *Fetcher) ListChunks(root *api.Content) (refs []*api.ChunkRef, err error) {
 	consumer := NewConsumer(f.NewReader(), (&Read{}).getPriority)

@@ -88,10 +88,17 @@ func (n *Notifier) Subscribe(notify filesystem.Subscriber) {
 
 // QueueNotifications reports the visible changes by other offices among changes.
 func (n *Notifier) QueueNotifications(changes []catalog.Change) {
+	if n.notifications.notify == nil {
+		return
+	}
+	var visible []nameChange
 	for _, change := range changes {
 		if !n.nodes.IsOwnChange(change.Entry) && !change.Entry.GetHidden() && change.Previous.GetVersionId() != change.Entry.GetVersionId() {
-			n.queueNotification(change.Entry.GetKey().GetDirectoryId(), change.Previous.GetInode(), change.Entry.GetInode(), false)
+			visible = append(visible, nameChange{directoryID: change.Entry.GetKey().GetDirectoryId(), before: change.Previous.GetInode(), after: change.Entry.GetInode()})
 		}
+	}
+	for _, change := range joinRenames(visible) {
+		n.queueNotification(change, false)
 	}
 }
 
@@ -108,17 +115,25 @@ func (n *Notifier) QueueLocalChanges(op *call.Operation) {
 	if n.monitor.IsClosed() {
 		return
 	}
+	var changes []nameChange
 	for _, watched := range getWatchList(op).watchedNames {
 		if inode := n.tree.GetLiveInode(watched.key); !proto.Equal(inode, watched.inode) {
-			n.QueueLocalNotification(watched.key.DirectoryID, watched.inode, inode)
+			changes = append(changes, nameChange{directoryID: watched.key.DirectoryID, before: watched.inode, after: inode})
 		}
+	}
+	for _, change := range joinRenames(changes) {
+		n.queueLocalChange(change)
 	}
 }
 
-// QueueLocalNotification is queueNotification for a local program's change.
+// QueueLocalNotification reports that a local program has changed a name in directoryID from before to after.
 func (n *Notifier) QueueLocalNotification(directoryID string, before, after *api.Inode) {
-	if directory := n.nodes.GetDirectoryByID(directoryID); n.notifications.notify != nil && directory != nil {
-		n.queueNotification(directoryID, before, after, !n.hasPublicPath(directory))
+	n.queueLocalChange(nameChange{directoryID: directoryID, before: before, after: after})
+}
+
+func (n *Notifier) queueLocalChange(change nameChange) {
+	if directory := n.nodes.GetDirectoryByID(change.directoryID); n.notifications.notify != nil && directory != nil {
+		n.queueNotification(change, !n.hasPublicPath(directory))
 	}
 }
 
@@ -133,13 +148,12 @@ func restrictsListing(directory *api.Inode) bool {
 	return directory.GetMode()&listingBits != listingBits || !access.AllowsRightsToAll(directory, ntacl.ReadData)
 }
 
-// queueNotification reports that a name in directoryID has changed from before to after. nil is an absent file.
-func (n *Notifier) queueNotification(directoryID string, before, after *api.Inode, isPrivate bool) {
-	queue := &n.notifications
+func (n *Notifier) queueNotification(changed nameChange, isPrivate bool) {
+	queue, directoryID, before, after := &n.notifications, changed.directoryID, changed.before, changed.after
 	if queue.notify == nil || n.monitor.IsClosed() || len(queue.changes) == maxNotifications {
 		return
 	}
-	change := filesystem.RemoteChange{Path: cmp.Or(after, before).GetName(), IsCreated: before == nil, IsDeleted: after == nil, IsPrivate: isPrivate}
+	change := filesystem.RemoteChange{Path: cmp.Or(after, before).GetName(), IsCreated: before == nil, IsDeleted: after == nil, FormerName: changed.formerName, IsPrivate: isPrivate}
 	if directory := n.nodes.GetDirectoryByID(directoryID); directory != nil {
 		n.queueResolvedChange(directory.JoinPath(""), change)
 		return

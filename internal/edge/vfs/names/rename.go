@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
@@ -150,7 +151,7 @@ func (r *Renamer) moveFile(op *call.Operation, source, destination *call.Name) (
 	completesSave := to.Replaced() == nil && !to.State().IsAuxiliary() && r.policy.IsOwnNewFile(op, source)
 	removed, replaced := r.judge.JudgeRename(op, source, destination, moved, inode)
 	if to.Replaced().GetKind() == api.Kind_KIND_FILE && r.policy.IsOwnTemporaryFile(op.UID, from, inode) {
-		inode.BirthTime = to.Replaced().GetBirthTime() // as on NTFS
+		access.CopyCreationTime(inode, to.Replaced()) // as on NTFS
 	}
 	r.tree.LinkNode(moved, destination.Directory, destination.Key)
 	for _, writer := range opens.ListWriters(moved) {
