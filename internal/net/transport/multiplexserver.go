@@ -66,7 +66,7 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 				var payload []byte
 				response, err := s.server.serveCall(ctx, request.Method, request.Payload, nil)
 				if err == nil {
-					payload, err = proto.Marshal(response)
+					payload, err = s.server.feed.marshalResponse(response)
 				}
 				if !budget.reserve(len(payload)) {
 					payload, err = nil, status.Errorf(codes.Unavailable, "too many bytes of responses are waiting for this link to send one of %d more", len(payload))

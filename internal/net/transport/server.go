@@ -44,6 +44,7 @@ type Server struct {
 	methods       map[string]unaryMethod    // by full name; fixed before Serve
 	isDegraded    atomic.Bool
 	unsentBytes   atomic.Int64 // of multiplexed responses
+	feed          feedEncoder
 	mirrors       mirrorService
 	direct        directConns
 	losses        lossNotices
