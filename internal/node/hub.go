@@ -61,7 +61,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
 	server.SetRegion(hubConfig.Region)
 	server.DeferHandshakes()
-	feedGate := cpugate.New(1)
+	feedGate := cpugate.New()
 	blobServer := blob.NewServer(blob.Options{
 		GetWindowBytes: transport.GetWindowBytes,
 		Store:          objects,

@@ -13,16 +13,10 @@ import (
 )
 
 // Gate is safe for concurrent use. A nil Gate never waits.
-type Gate struct {
-	turn       chan struct{}
-	yieldCount int
-}
+type Gate struct{ turn chan struct{} }
 
-// New returns a Gate that, on a saturated node, lets one caller pass whenever the scheduler has gone through its
-// run queues yieldCount times. Gates therefore share the processors in inverse proportion to their yieldCount.
-func New(yieldCount int) *Gate {
-	return &Gate{turn: make(chan struct{}, 1), yieldCount: yieldCount}
-}
+// New returns a Gate that, on a saturated node, lets one caller pass whenever a processor has gone through its run queue.
+func New() *Gate { return &Gate{turn: make(chan struct{}, 1)} }
 
 // Wait precedes about a millisecond of work, at most. It returns at once unless the processors are saturated,
 // and otherwise to its callers in order. Its only error is that of ctx.
@@ -35,7 +29,7 @@ func (g *Gate) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for count := 0; count < g.yieldCount && isSaturated(); count++ {
+	if isSaturated() {
 		runtime.Gosched()
 	}
 	<-g.turn

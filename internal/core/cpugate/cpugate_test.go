@@ -34,11 +34,11 @@ func countOvertakingTasks(gate *Gate) int {
 
 func TestUrgentTaskOvertakesDeferredOnes(t *testing.T) {
 	require.Greater(t, countOvertakingTasks(nil), 200)
-	require.Less(t, countOvertakingTasks(New(1)), 100)
+	require.Less(t, countOvertakingTasks(New()), 100)
 }
 
 func TestWaitEndsWithItsContext(t *testing.T) {
-	gate := New(1)
+	gate := New()
 	gate.turn <- struct{}{}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -82,31 +82,27 @@ type packIndex map[chunk.Hash]chunk.PackEntry
 // packRepository reads and writes chunks in the object store. Cached chunks are verified and durable.
 // A cached index may be stale, because another node can rewrite a pack. The cache shares no buffer with a request.
 type packRepository struct {
-	store                       objectstore.Store
-	chunks                      *cache[chunkKey, *api.EncodedChunk]
-	indexes                     *cache[string, packIndex]
-	awaitedGate, backgroundGate *cpugate.Gate
+	store          objectstore.Store
+	chunks         *cache[chunkKey, *api.EncodedChunk]
+	indexes        *cache[string, packIndex]
+	backgroundGate *cpugate.Gate
 }
 
 func newPackRepository(store objectstore.Store) *packRepository {
 	return &packRepository{
-		store: store, awaitedGate: cpugate.New(1), backgroundGate: cpugate.New(backgroundShareDivisor),
+		store: store, backgroundGate: cpugate.New(),
 		chunks: newCache[chunkKey](chunkCacheBytes, func(encoded *api.EncodedChunk) int { return cap(encoded.Data) },
 			func(encoded *api.EncodedChunk) { bufferpool.Put(encoded.Data) }),
 		indexes: newCache[string](indexCacheBytes, func(index packIndex) int { return len(index) * indexEntryBytes }, func(packIndex) {}),
 	}
 }
 
-// deferChunk precedes the work on one chunk. On a saturated node, requests for leases then go first.
+// deferChunk precedes the work on one chunk. On a saturated node, the requests that users wait for then go first.
 func (r *packRepository) deferChunk(ctx context.Context) error {
-	origin, isStream := ctx.Value(callerKey{}).(*caller)
-	switch {
-	case !isStream:
-		return nil
-	case origin.isBackground.Load():
+	if origin, isStream := ctx.Value(callerKey{}).(*caller); isStream && origin.isBackground.Load() {
 		return r.backgroundGate.Wait(ctx)
 	}
-	return r.awaitedGate.Wait(ctx)
+	return nil
 }
 
 // put verifies chunks, replaces its deltas with whole chunks, and stores the pack.

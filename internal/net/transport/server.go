@@ -106,7 +106,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // DeferHandshakes precedes Serve. While the processors are saturated, established connections then go first, and
 // the server closes the connections whose handshakes it cannot start in time.
-func (s *Server) DeferHandshakes() { s.handshakeGate = cpugate.New(1) }
+func (s *Server) DeferHandshakes() { s.handshakeGate = cpugate.New() }
 
 // SetDegraded advises the clients that have an alternative to move to another node.
 func (s *Server) SetDegraded(isDegraded bool) { s.isDegraded.Store(isDegraded) }
