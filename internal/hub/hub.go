@@ -61,8 +61,9 @@ type Config struct {
 	ReportPeerLoss func(node string)                 // see multiraft.Config
 	HasPack        func(packID string) (bool, error) // blocks; required if a filer names packs that are in flight
 	ReadChunks     ChunkReader                       // lets the grant of a shared set carry its small members
-	DeferFeed      func()                            // blocks while more urgent work waits for a processor
-	UsageInterval  time.Duration                     // between a machine's reports of the contents that it uses
+	// Each blocks while more urgent work waits for a processor. They precede a response of the feed, and a commit that nobody waits for.
+	DeferFeed, DeferCommit func()
+	UsageInterval          time.Duration // between a machine's reports of the contents that it uses
 }
 
 // Node is safe for concurrent use.
@@ -111,7 +112,7 @@ func NewNode(config Config) (*Node, error) {
 		n.shards = append(n.shards, shard.New(shard.Config{
 			Machine:   state.Machine{Shard: index, ShardCount: config.ShardCount, FeedBytes: cmp.Or(config.FeedBytes, state.DefaultFeedBytes)},
 			LeaseTerm: config.LeaseTerm, Scheduler: n.tasks, Router: n.router, Logger: config.Logger,
-			Archive: n.getArchive(index), Audit: config.Audit, UsageInterval: config.UsageInterval,
+			Archive: n.getArchive(index), Audit: config.Audit, UsageInterval: config.UsageInterval, DeferCommit: config.DeferCommit,
 		}))
 		machines = append(machines, n.wrapMachine(index, n.shards[index]))
 	}

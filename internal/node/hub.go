@@ -61,7 +61,6 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	server := transport.NewServer(p.credentials, transport.AnyHub, transport.AnyEdge, enroll.AnyToken)
 	server.SetRegion(hubConfig.Region)
 	server.DeferHandshakes()
-	feedGate := cpugate.New()
 	blobServer := blob.NewServer(blob.Options{
 		GetWindowBytes: transport.GetWindowBytes,
 		Store:          objects,
@@ -88,7 +87,8 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Logger:        p.logger,
 
 		ReportPeerLoss: server.ReportLostNode,
-		DeferFeed:      func() { _ = feedGate.Wait(p.ctx) }, // fails only during a shutdown
+		DeferCommit:    newDeferral(p.ctx),
+		DeferFeed:      newDeferral(p.ctx),
 		ReadChunks:     blobServer.LoadChunks,
 	})
 	if err != nil {
@@ -135,6 +135,12 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		status.Hub.Nodes, status.Hub.LeavingNodes, status.Hub.IsBalanced = listHubNames(hubs.List()), hubs.List().GetLeaving(), hubNode.IsBalanced()
 	})
 	return nil
+}
+
+// newDeferral returns the Wait of a new gate, for protocol code, which has no contexts.
+func newDeferral(ctx context.Context) func() {
+	gate := cpugate.New()
+	return func() { _ = gate.Wait(ctx) } // fails only during a shutdown
 }
 
 func hasLeader(group multiraft.Status) bool { return group.Leader != "" }

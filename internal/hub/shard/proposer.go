@@ -61,6 +61,9 @@ func (p *proposer) proposeWhenAdmitted(c *call, command *api.ShardCommand) (*sta
 			return nil, state.NewError(api.HubError_UNAVAILABLE, "shard %d is overloaded: %v", c.Machine.Shard, err)
 		}
 		defer gate.Release(cost)
+		if gate == p.background && c.DeferCommit != nil {
+			c.DeferCommit()
+		}
 	}
 	command.Time = c.Scheduler.WallTime().UnixNano()
 	applied, err := c.group.Propose(state.EncodeCommand(command), c.raftTerm, c.getRemainingTime())

@@ -30,6 +30,7 @@ type Config struct {
 	Logger        *slog.Logger
 	Audit         io.Writer // may be nil
 	UsageInterval time.Duration
+	DeferCommit   func() // may be nil; blocks while more urgent work waits for a processor
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
