@@ -74,6 +74,14 @@ func EncodePack(chunks []*api.EncodedChunk) ([]byte, error) {
 	return pack, nil
 }
 
+// MeasurePackIndex returns the length of the index that a pack's header announces, which DecodePackIndex has yet to verify.
+func MeasurePackIndex(prefix []byte) int {
+	if len(prefix) < packHeaderSize {
+		return 0
+	}
+	return packHeaderSize + int(min(binary.LittleEndian.Uint32(prefix[len(packMagic):]), MaxPackChunkCount))*packEntrySize + crc32.Size
+}
+
 // DecodePackIndex decodes a whole pack's index, or that of its first MaxPackIndexSize bytes.
 func DecodePackIndex(prefix []byte) ([]PackEntry, error) {
 	if len(prefix) < packHeaderSize || string(prefix[:len(packMagic)]) != packMagic {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
+	"leasefs/internal/core/chunk"
 	"leasefs/internal/storage/objectstore"
 )
 
@@ -127,4 +128,19 @@ func TestChunksAndBasesShareRequests(t *testing.T) {
 	_, err := newPackRepository(store).read(t.Context(), requests, newTestReservation())
 	require.NoError(t, err)
 	require.Equal(t, 2, store.getCount, "one for the index and the chunks, and one for the bases")
+}
+
+func TestOnlyALongIndexNeedsASecondRequest(t *testing.T) {
+	for chunkCount, expectedCount := range map[int]int{1: 1, 399: 1, 400: 2, chunk.MaxPackChunkCount: 2} {
+		store := &countingStore{Store: newStore(t)}
+		var texts []string
+		for index := range chunkCount {
+			texts = append(texts, fmt.Sprint(index))
+		}
+		require.NoError(t, putChunks(t, newPackRepository(store), newChunks(texts...)))
+		entries, _, err := ReadPackIndex(t.Context(), store, testPackID, 0)
+		require.NoError(t, err)
+		require.Len(t, entries, chunkCount)
+		require.Equal(t, expectedCount, store.getCount, "%d chunks", chunkCount)
+	}
 }

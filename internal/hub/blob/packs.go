@@ -32,6 +32,8 @@ const (
 	streamConcurrency = 8
 	// baseGroupCount chunks load their bases together, which bounds those bases at 16 MiB.
 	baseGroupCount = 16
+	// usualIndexBytes are one encrypted block. They hold the index of a full pack, unless its files are small.
+	usualIndexBytes = 16 << 10
 	// maxPrefixBytes of chunks may be read together with a pack's index.
 	maxPrefixBytes = 2 << 20
 )
@@ -387,11 +389,7 @@ func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixByt
 	if origin, isStream := ctx.Value(callerKey{}).(*caller); isStream && (origin.skipsPrefix || origin.isBackground.Load()) {
 		prefixBytes = 0
 	}
-	prefix, err = r.store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize+prefixBytes))
-	if err != nil {
-		return nil, nil, err
-	}
-	entries, err := chunk.DecodePackIndex(prefix)
+	entries, prefix, err := ReadPackIndex(ctx, r.store, packID, prefixBytes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -401,6 +399,18 @@ func (r *packRepository) loadIndex(ctx context.Context, packID string, prefixByt
 	}
 	r.indexes.put(packID, index)
 	return index, prefix, nil
+}
+
+// ReadPackIndex returns the index of a pack, and the start of the pack with about chunkBytes after the index.
+func ReadPackIndex(ctx context.Context, store objectstore.Store, packID string, chunkBytes int) (entries []chunk.PackEntry, prefix []byte, err error) {
+	length := usualIndexBytes + chunkBytes
+	if prefix, err = store.Get(ctx, GetPackKey(packID), 0, int64(length)); err == nil && len(prefix) == length && chunk.MeasurePackIndex(prefix) > length {
+		prefix, err = store.Get(ctx, GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize+chunkBytes))
+	}
+	if err == nil {
+		entries, err = chunk.DecodePackIndex(prefix)
+	}
+	return entries, prefix, err
 }
 
 // runParallel calls work for each index below count, and returns the first error.

@@ -47,13 +47,9 @@ func (r *packReader) loadIndex(ctx context.Context, packID string) ([]chunk.Pack
 	if len(packID) < 2 {
 		return nil, fmt.Errorf("%w: pack ID %q", chunk.ErrCorrupt, packID)
 	}
-	prefix, err := r.store.Get(ctx, blob.GetPackKey(packID), 0, int64(chunk.MaxPackIndexSize))
+	entries, _, err := blob.ReadPackIndex(ctx, r.store, packID, 0)
 	if err != nil {
 		return nil, fmt.Errorf("read pack %s: %w", packID, err)
-	}
-	entries, err := chunk.DecodePackIndex(prefix)
-	if err != nil {
-		return nil, fmt.Errorf("pack %s: %w", packID, err)
 	}
 	r.indexes.Add(packID, entries)
 	return entries, nil

@@ -42,14 +42,14 @@ type leader struct {
 	isMigrating       bool         // see state.View.IsMigrating
 }
 
-func startLeader(config Config, group *multiraft.Group, raftTerm uint64) *leader {
+func startLeader(config Config, group *multiraft.Group, raftTerm uint64, deferCommit func()) *leader {
 	snapshot := group.NewSnapshot()
 	defer snapshot.Close()
 	t, view := newTerm(config, group, raftTerm), state.NewView(snapshot)
 
 	sessions, feed, transactions := newSessionTable(t, view), newFeed(t, view.GetFeedPosition()), newTransactionTable(t, view)
 	recalls, readers := newRecallTable(t, sessions), newReaderTable(t, sessions, feed, transactions)
-	proposer := newProposer(t, recalls, transactions, readers)
+	proposer := newProposer(t, recalls, transactions, readers, deferCommit)
 	coordinator := &coordinator{term: t, transactions: transactions, proposer: proposer, coordinating: map[string]bool{}}
 	restorer := &restorer{term: t, proposer: proposer, mayBeNeeded: true}
 	l := &leader{

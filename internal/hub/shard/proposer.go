@@ -24,11 +24,12 @@ type proposer struct {
 	transactions           *transactionTable
 	readers                *readerTable
 	foreground, background *admission.Gate
+	deferCommit            func() // may be nil
 }
 
-func newProposer(t *term, recalls *recallTable, transactions *transactionTable, readers *readerTable) *proposer {
+func newProposer(t *term, recalls *recallTable, transactions *transactionTable, readers *readerTable, deferCommit func()) *proposer {
 	return &proposer{
-		term: t, recalls: recalls, transactions: transactions, readers: readers,
+		term: t, recalls: recalls, transactions: transactions, readers: readers, deferCommit: deferCommit,
 		foreground: admission.NewGate(t.Scheduler, maxForegroundCost), background: admission.NewGate(t.Scheduler, maxBackgroundCost),
 	}
 }
@@ -61,8 +62,8 @@ func (p *proposer) proposeWhenAdmitted(c *call, command *api.ShardCommand) (*sta
 			return nil, state.NewError(api.HubError_UNAVAILABLE, "shard %d is overloaded: %v", c.Machine.Shard, err)
 		}
 		defer gate.Release(cost)
-		if gate == p.background && c.DeferCommit != nil {
-			c.DeferCommit()
+		if gate == p.background && p.deferCommit != nil {
+			p.deferCommit()
 		}
 	}
 	command.Time = c.Scheduler.WallTime().UnixNano()

@@ -30,13 +30,13 @@ type Config struct {
 	Logger        *slog.Logger
 	Audit         io.Writer // may be nil
 	UsageInterval time.Duration
-	DeferCommit   func() // may be nil; blocks while more urgent work waits for a processor
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
 type Shard struct {
-	config Config
-	audit  auditBuffer
+	config      Config
+	deferCommit func()
+	audit       auditBuffer
 
 	mutex    sync.Mutex // guards the fields below; taken before leader.mutex
 	group    *multiraft.Group
@@ -45,8 +45,11 @@ type Shard struct {
 	isClosed bool
 }
 
-// New returns a replica that serves nothing before Start.
-func New(config Config) *Shard { return &Shard{config: config} }
+// New returns a replica that serves nothing before Start. deferCommit may be nil. It precedes each commit that no other
+// office waits for, and blocks while more urgent work waits for a processor.
+func New(config Config, deferCommit func()) *Shard {
+	return &Shard{config: config, deferCommit: deferCommit}
+}
 
 // Start connects the replica to its Raft group.
 func (s *Shard) Start(group *multiraft.Group) {
@@ -95,7 +98,7 @@ func (s *Shard) updateLeaderLocked() {
 		s.leader = nil
 	}
 	if isLeader && s.leader == nil {
-		s.leader = startLeader(s.config, s.group, s.status.Term)
+		s.leader = startLeader(s.config, s.group, s.status.Term, s.deferCommit)
 	}
 }
 
