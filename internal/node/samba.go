@@ -68,6 +68,11 @@ func (e *edge) prepareSamba() (err error) {
 		serverConfig.Domain = &smb.Domain{
 			Realm: domain.Realm, Workgroup: domain.Workgroup, Groups: domain.Groups, MachineName: domain.MachineName, JoinUser: domain.JoinUser,
 		}
+		if domain.KeytabFile != "" {
+			if serverConfig.Domain.Keytab, err = pki.ReadPrivateFile(domain.KeytabFile); err != nil {
+				return fmt.Errorf("smb.domain.keytab_file: %w", err)
+			}
+		}
 		if domain.JoinUser != "" {
 			if serverConfig.Domain.JoinPassword, err = readPassword(domain.JoinUser, domain.JoinPasswordFile); err != nil {
 				return err

@@ -42,7 +42,58 @@ const provisionScript = `samba-tool domain provision --configfile /dev/null --ta
 	--option "vfs objects = dfs_samba4 acl_xattr xattr_tdb"
 for user in carol dave erin; do samba-tool user create $user "$2" --configfile "$1/etc/smb.conf"; done
 samba-tool group add "Bridge Team" --configfile "$1/etc/smb.conf"
-samba-tool group addmembers "Bridge Team" carol,dave --configfile "$1/etc/smb.conf"`
+samba-tool group addmembers "Bridge Team" carol,dave --configfile "$1/etc/smb.conf"
+samba-tool user create files "$2" --configfile "$1/etc/smb.conf"
+samba-tool spn add cifs/files.firm.test files --configfile "$1/etc/smb.conf"
+samba-tool domain exportkeytab "$1/files.keytab" --principal cifs/files.firm.test --configfile "$1/etc/smb.conf"`
+
+const kerberosConfig = `[libdefaults]
+default_realm = FIRM.TEST
+dns_canonicalize_hostname = false
+rdns = false
+[realms]
+FIRM.TEST = {
+kdc = 192.0.2.1
+}
+`
+
+// testKerberosFailover lets two filers take turns at the one address that files.firm.test stands for.
+func testKerberosFailover(t *testing.T, shareDirectory string, keytab []byte) {
+	const port = 1450
+	configPath := filepath.Join(t.TempDir(), "krb5.conf")
+	require.NoError(t, os.WriteFile(configPath, []byte(kerberosConfig), 0o644))
+	for index, filerKeytab := range [][]byte{keytab, keytab, nil} {
+		server, err := smb.New(smb.Config{
+			StateDirectory: t.TempDir(), MountPoint: shareDirectory, ShareName: shareName, Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port),
+			Domain: &smb.Domain{
+				Realm: "FIRM.TEST", Workgroup: "FIRM", Groups: []string{"Bridge Team"}, Keytab: filerKeytab,
+				MachineName: fmt.Sprint("pair", index), JoinUser: "Administrator", JoinPassword: domainPassword,
+			},
+		})
+		require.NoError(t, err)
+		t.Cleanup(server.Stop)
+		require.NoError(t, server.Start(t.Context()))
+		name := fmt.Sprint("kerberos", index)
+		putFile := func(user string) string {
+			command := exec.Command("smbclient", "//files.firm.test/"+shareName, "--configfile", os.DevNull, "--ip-address", "127.0.0.1", "--port", fmt.Sprint(port),
+				"--use-kerberos", "required", "--user", user+"@FIRM.TEST%"+domainPassword, "--command", "put /etc/hostname "+name)
+			command.Env = append(os.Environ(), "KRB5_CONFIG="+configPath)
+			output, _ := command.CombinedOutput() // it names the status of a failure
+			return string(output)
+		}
+		if filerKeytab == nil {
+			require.Contains(t, putFile("carol"), "NT_STATUS_LOGON_FAILURE", "a filer's own key does not fit the ticket")
+		} else {
+			require.Contains(t, putFile("erin"), "NT_STATUS_ACCESS_DENIED")
+			require.NotContains(t, putFile("carol"), "NT_STATUS_")
+			info, err := os.Stat(filepath.Join(shareDirectory, name))
+			require.NoError(t, err)
+			require.Equal(t, "carol", server.FindUserName(info.Sys().(*syscall.Stat_t).Uid))
+			require.NotContains(t, account{port: port, user: `FIRM\dave`, password: domainPassword}.runSmbclient(t, "ls"), "NT_STATUS_", "NTLM still works")
+		}
+		server.Stop()
+	}
+}
 
 // findGroupsOfUser returns the supplementary groups of a process whose effective UID is uid.
 func findGroupsOfUser(t *testing.T, uid uint32) (gids []uint32) {
@@ -178,6 +229,10 @@ func TestDomainUsers(t *testing.T) {
 	require.NotContains(t, logOn("erin", domainPassword), group)
 	require.Empty(t, logOn("carol", "wrong"))
 	require.Empty(t, logOn("alice", domainPassword), "a local user is not the domain's")
+
+	keytab, err := os.ReadFile(controllerDirectory + "/files.keytab")
+	require.NoError(t, err)
+	testKerberosFailover(t, shareDirectory, keytab)
 
 	// A filer whose controller does not answer must keep the virtual IP.
 	require.NoError(t, exec.Command("bash", "-ec", isolateControllerScript).Run())

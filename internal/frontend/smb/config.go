@@ -26,6 +26,8 @@ const (
 	// UserGID is the primary group of all local users.
 	UserGID = 61000
 
+	keytabMagic = "\x05\x02"
+
 	minUID = 1000
 	// firstBuiltinID starts the IDs that an existing state directory can have for BUILTIN groups.
 	firstBuiltinID = 990_000
@@ -50,6 +52,8 @@ type Domain struct {
 	MachineName string
 	// JoinUser and JoinPassword create that account at the first start.
 	JoinUser, JoinPassword string
+	// Keytab, unless nil, has the only keys with which Samba accepts Kerberos tickets.
+	Keytab []byte
 }
 
 // Config describes the export of one mount.
@@ -117,6 +121,9 @@ func (c *Config) validate() error {
 	}
 	if domain := c.Domain; domain != nil {
 		problems = append(problems, validateName("realm", domain.Realm), validateName("workgroup", domain.Workgroup))
+		if domain.Keytab != nil && (len(domain.Keytab) <= len(keytabMagic) || !bytes.HasPrefix(domain.Keytab, []byte(keytabMagic))) {
+			problems = append(problems, fmt.Errorf("SMB keytab of %d bytes has no keys, or is not a Kerberos keytab", len(domain.Keytab)))
+		}
 		if len(domain.Groups) == 0 {
 			problems = append(problems, errors.New("SMB domain needs a group to admit"))
 		}
@@ -161,7 +168,7 @@ func formatSambaConfig(config *Config, sections []section) []byte {
 		"Config": config, "State": statePath, "Share": sharePath, "Run": runPath, "ValidUsers": formatValidUsers(config),
 		"FirstDomainID": ntacl.FirstDomainID, "IDRangeSize": idRangeSize, "LastID": ntacl.FirstDomainID + idRangeCount*idRangeSize - 1,
 		"Modules": vfsModules, "MinorVersion": config.minorVersion, "HealthSID": fmt.Sprint("S-1-22-1-", healthUID),
-		"AllowsCaching": config.allowsCaching(), "Sections": sections,
+		"AllowsCaching": config.allowsCaching(), "Sections": sections, "Keytab": keytabPath,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("smb.conf template: %v", err))

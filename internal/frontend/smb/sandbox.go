@@ -22,6 +22,7 @@ const (
 	statePath   = runPath + "/state"
 	sharePath   = runPath + "/share"
 	configPath  = runPath + "/smb.conf"
+	keytabPath  = runPath + "/service.keytab"
 	lockPath    = runPath + "/lock"
 	socketsPath = lockPath + "/msg.sock"
 	hostEtc     = runPath + "/host-etc"
@@ -159,6 +160,11 @@ func prepareMounts(config *Config, sections []section) error {
 	// Samba examines every mount at each connection, and would hang on that of a paused edge on this machine.
 	for _, other := range otherMounts {
 		_ = unix.Unmount(other.Mountpoint, unix.MNT_DETACH) // fails if its edge has removed it meanwhile
+	}
+	if config.Domain != nil && config.Domain.Keytab != nil {
+		if err := os.WriteFile(keytabPath, config.Domain.Keytab, 0o600); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
 		os.WriteFile(configPath, formatSambaConfig(config, sections), 0o644),

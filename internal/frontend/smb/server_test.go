@@ -190,6 +190,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"needs a group":  func(c *Config) { c.Domain = &Domain{Realm: "FIRM.TEST", Workgroup: "FIRM"} },
 		"must be a SID":  func(c *Config) { c.Domain = &Domain{Realm: "FIRM.TEST", Workgroup: "FIRM", Groups: []string{`a" "%U`}} },
 		"and a port":     func(c *Config) { c.Address = netip.AddrPort{} },
+		"keytab":         func(c *Config) { c.Domain = &Domain{Realm: "FIRM.TEST", Workgroup: "FIRM", Keytab: []byte("text")} },
 	} {
 		config := makeConfig("state", "share", netip.MustParseAddrPort("127.0.0.1:445"))
 		require.NoError(t, config.validate())

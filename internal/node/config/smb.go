@@ -42,6 +42,8 @@ type SMBDomain struct {
 	// JoinUser creates the computer account at the first start.
 	JoinUser         string `toml:"join_user,omitempty"`
 	JoinPasswordFile string `toml:"join_password_file,omitempty"`
+	// KeytabFile has the Kerberos keys for the name of the virtual IP, which both filers share.
+	KeytabFile string `toml:"keytab_file,omitempty"`
 }
 
 // Address returns Listen, which has been validated.
@@ -68,6 +70,9 @@ func (s *SMB) complete(source *source) {
 	}
 	if s.Domain != nil && s.Domain.JoinUser != "" {
 		source.resolvePath("smb.domain.join_password_file", &s.Domain.JoinPasswordFile)
+	}
+	if s.Domain != nil && s.Domain.KeytabFile != "" {
+		source.resolvePath("smb.domain.keytab_file", &s.Domain.KeytabFile)
 	}
 	names, uids := map[string]bool{}, map[uint32]bool{}
 	for index := range s.Users {
