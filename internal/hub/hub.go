@@ -16,9 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/core/lease"
 	"leasefs/internal/core/sched"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/hub/archive"
 	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/registry"
@@ -77,6 +80,7 @@ type Node struct {
 	renewals       *renewalBatcher
 	shards         []*shard.Shard
 	archivers      []*archive.Archiver // by group; nil without Config.Objects
+	commitMemory   *admission.Budget
 	tasks          *taskTracker
 	bursts         burstList
 	quotaSums      quotaSumCache
@@ -97,7 +101,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	n := &Node{config: config, tasks: newTaskTracker(config.Scheduler)}
+	n := &Node{config: config, tasks: newTaskTracker(config.Scheduler), commitMemory: admission.NewBudget(maxCommitBytes)}
 	n.router = router.New(router.Config{
 		Node: config.Node, ShardCount: config.ShardCount, Scheduler: config.Scheduler,
 		Forwarder: config.Forwarder, ServeLocal: n.serveGroup, ListPeers: func() []string { return n.host.ListLivePeers() },
@@ -169,6 +173,13 @@ func (n *Node) Handle(office string, request *api.HubRequest) *api.HubResponse {
 		return &api.HubResponse{Error: err}
 	}
 	defer n.tasks.endRequest(office)
+	if commit := request.GetCommit(); commit != nil {
+		memory := n.commitMemory.NewReservation(office)
+		defer memory.Release()
+		if err := memory.Grow(proto.Size(commit) + requestOverheadBytes); err != nil {
+			return &api.HubResponse{Error: state.NewError(api.HubError_UNAVAILABLE, "%v", err)}
+		}
+	}
 	requester := &api.Requester{Office: office, Epoch: request.GetEpoch(), LeaseSessionId: request.GetLeaseSessionId()}
 	if request.GetFormatVersion() > 1 {
 		requester.ControlVersion = request.GetFormatVersion()

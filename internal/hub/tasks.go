@@ -8,8 +8,13 @@ import (
 	"leasefs/internal/hub/state"
 )
 
-// maxRequestsPerOffice limits one office's requests in progress on one node, long polls included.
-const maxRequestsPerOffice = 8192
+const (
+	// maxRequestsPerOffice limits one office's requests in progress on one node, long polls included.
+	maxRequestsPerOffice = 8192
+	// maxCommitBytes limits the commits of all offices, which are the large requests and wait longest in an overload.
+	maxCommitBytes       = 512 << 20
+	requestOverheadBytes = 16 << 10 // goroutine stacks
+)
 
 var errShuttingDown = state.NewError(api.HubError_UNAVAILABLE, "the node is shutting down")
 

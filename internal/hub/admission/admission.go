@@ -1,4 +1,4 @@
-// Package admission bounds the work that is on its way through a shard's log, and shares it between offices.
+// Package admission bounds the work that is on its way through a shard's log, and the memory of requests, and shares both between offices.
 //
 // The log applies entries in order, so whatever has entered it delays every later request. The work that
 // waits here can still be overtaken. The package follows the discipline of package sched.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/chunk"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/storage/objectstore"
 )
 
@@ -35,7 +35,9 @@ func newStore(t testing.TB) objectstore.Store {
 	return store
 }
 
-func newTestReservation() *reservation { return newMemoryBudget(budgetBytes).newReservation("leeds") }
+func newTestReservation() *admission.Reservation {
+	return admission.NewBudget(budgetBytes).NewReservation("leeds")
+}
 
 func putChunks(t *testing.T, r *packRepository, chunks []*api.EncodedChunk) error {
 	return r.put(t.Context(), testPackID, slices.Clone(chunks), newTestReservation())
@@ -116,33 +118,6 @@ func TestInvalidReadsAreRefused(t *testing.T) {
 		_, err := newPackRepository(newStore(t)).read(t.Context(), requests, newTestReservation())
 		require.ErrorIs(t, err, errInvalidRequest)
 	}
-}
-
-func TestBusyOfficesLeaveMemoryForAnother(t *testing.T) {
-	budget := newMemoryBudget(1000)
-	var reservations []*reservation
-	for index := range 4 {
-		reservations = append(reservations, budget.newReservation(fmt.Sprint("busy", index)))
-	}
-	for range 1000 {
-		for _, r := range reservations {
-			_ = r.grow(1) // refused at the office's share
-		}
-	}
-	for _, r := range reservations {
-		require.Equal(t, 200, r.byteCount)
-		require.ErrorIs(t, r.grow(1), errOverBudget)
-	}
-	late := budget.newReservation("late")
-	require.NoError(t, late.grow(100))
-	late.retain()
-	for _, r := range append(reservations, late) {
-		r.release()
-	}
-	require.Equal(t, 900, budget.freeBytes)
-	late.release()
-	require.Equal(t, 1000, budget.freeBytes)
-	require.Empty(t, budget.officeBytes)
 }
 
 func TestCacheEvictsByBytes(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"leasefs/api"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/storage/objectstore"
 )
 
@@ -17,7 +18,7 @@ func NewLocal(store objectstore.Store) *Local { return &Local{packs: newPackRepo
 
 // PutPack returns once chunks are verified and durable under packID.
 func (l *Local) PutPack(ctx context.Context, packID string, chunks []*api.EncodedChunk) error {
-	return l.packs.put(ctx, packID, chunks, newMemoryBudget(budgetBytes).newReservation(""))
+	return l.packs.put(ctx, packID, chunks, admission.NewBudget(budgetBytes).NewReservation(""))
 }
 
 // ReadChunks returns the verified chunk of each reference.

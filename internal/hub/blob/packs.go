@@ -15,6 +15,7 @@ import (
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/core/cpugate"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/net/wire"
 	"leasefs/internal/storage/objectstore"
 )
@@ -108,7 +109,7 @@ func (r *packRepository) deferChunk(ctx context.Context) error {
 }
 
 // put verifies chunks, replaces its deltas with whole chunks, and stores the pack.
-func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.EncodedChunk, memory *reservation) error {
+func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.EncodedChunk, memory *admission.Reservation) error {
 	totalLength, deltaLength := 0, 0
 	for _, encoded := range chunks {
 		totalLength += int(encoded.Length)
@@ -120,7 +121,7 @@ func (r *packRepository) put(ctx context.Context, packID string, chunks []*api.E
 		return fmt.Errorf("%w: pack has %d chunks and %d bytes; the limits are %d and %d",
 			errInvalidRequest, len(chunks), totalLength, chunk.MaxPackChunkCount, chunk.MaxPackSize)
 	}
-	if err := memory.grow(deltaLength); err != nil {
+	if err := memory.Grow(deltaLength); err != nil {
 		return err
 	}
 	getBases := func(index int) []*api.ChunkRef { return chunks[index].Bases }
@@ -189,7 +190,7 @@ func (r *packRepository) replacePack(ctx context.Context, packID string, pack []
 }
 
 // read returns an encoded ChunkList with the chunk of each request, as a delta if the request's bases are available.
-func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest, memory *reservation) ([]byte, error) {
+func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest, memory *admission.Reservation) ([]byte, error) {
 	refs := make([]*api.ChunkRef, len(requests))
 	maxBytes := 0
 	for index, request := range requests {
@@ -200,7 +201,7 @@ func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest,
 		return nil, fmt.Errorf("%w: read of %d chunks and %d bytes; the limits are %d and %d",
 			errInvalidRequest, len(refs), maxBytes, chunk.MaxPackChunkCount, chunk.MaxPackSize)
 	}
-	if err := memory.grow(maxBytes); err != nil {
+	if err := memory.Grow(maxBytes); err != nil {
 		return nil, err
 	}
 	var arena bufferpool.Arena
@@ -217,7 +218,7 @@ func (r *packRepository) read(ctx context.Context, requests []*api.ChunkRequest,
 	if loadedBytes > chunk.MaxPackSize {
 		return nil, fmt.Errorf("%w: read of %d bytes exceeds %d", errInvalidRequest, loadedBytes, chunk.MaxPackSize)
 	}
-	if err := memory.grow(max(0, loadedBytes-maxBytes)); err != nil {
+	if err := memory.Grow(max(0, loadedBytes-maxBytes)); err != nil {
 		return nil, err
 	}
 	getBases := func(index int) []*api.ChunkRef { return requests[index].Bases }

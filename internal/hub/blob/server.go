@@ -20,10 +20,14 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
+	"leasefs/internal/hub/admission"
 	"leasefs/internal/storage/objectstore"
 )
 
 const (
+	// budgetBytes bounds the payload of all streams. Copies made while a pack is verified and encoded are
+	// short-lived and not counted.
+	budgetBytes = 1 << 30
 	// maxMessageBytes bounds an encoded ChunkList: a full pack and the metadata of its chunks.
 	maxMessageBytes = chunk.MaxPackSize + 1<<20
 	frameBytes      = 64 << 10
@@ -61,7 +65,7 @@ type Server struct {
 	options Options
 	store   *limitedStore
 	packs   *packRepository
-	budget  *memoryBudget
+	budget  *admission.Budget
 }
 
 // NewServer returns a Server. It owns no goroutines outside its streams.
@@ -70,7 +74,7 @@ func NewServer(options Options) *Server {
 		options.Logger = slog.Default()
 	}
 	store := newLimitedStore(options.Store)
-	return &Server{options: options, store: store, packs: newPackRepository(store), budget: newMemoryBudget(budgetBytes)}
+	return &Server{options: options, store: store, packs: newPackRepository(store), budget: admission.NewBudget(budgetBytes)}
 }
 
 // PutPack receives, verifies and stores one pack.
@@ -98,9 +102,9 @@ func (s *Server) putPack(stream api.Blob_PutPackServer) error {
 	if totalBytes > maxMessageBytes {
 		return fmt.Errorf("%w: total_bytes %d exceeds %d", errInvalidRequest, totalBytes, maxMessageBytes)
 	}
-	memory := s.budget.newReservation(origin.office)
-	defer memory.release()
-	if err := memory.grow(totalBytes); err != nil {
+	memory := s.budget.NewReservation(origin.office)
+	defer memory.Release()
+	if err := memory.Grow(totalBytes); err != nil {
 		return err
 	}
 	message := bufferpool.Get(totalBytes)[:0]
@@ -153,8 +157,8 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	if err := validateVersion(request.FormatVersion); err != nil {
 		return err
 	}
-	memory := s.budget.newReservation(origin.office)
-	defer memory.release()
+	memory := s.budget.NewReservation(origin.office)
+	defer memory.Release()
 	origin.skipsPrefix = request.ContinuesPack
 	var message []byte
 	sendHeartbeat := func() error { return stream.Send(&api.ReadChunksResponse{}) }
@@ -222,7 +226,7 @@ func (s *Server) convertError(ctx context.Context, err error) error {
 		code = codes.NotFound
 	case errors.Is(err, errInvalidRequest):
 		code = codes.InvalidArgument
-	case errors.Is(err, errOverBudget) && s.store.measureStall() < storeStallTimeout: // the filer waits and retries
+	case errors.Is(err, admission.ErrOverBudget) && s.store.measureStall() < storeStallTimeout: // the filer waits and retries
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	s.options.Logger.Warn("blob request failed", "office", s.options.GetOffice(ctx), "error", err)
@@ -233,8 +237,8 @@ func (s *Server) convertError(ctx context.Context, err error) error {
 func (s *Server) LoadChunks(refs []*api.ChunkRef, timeout time.Duration) ([]*api.EncodedChunk, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	memory := s.budget.newReservation("")
-	defer memory.release()
+	memory := s.budget.NewReservation("")
+	defer memory.Release()
 	var chunks []*api.EncodedChunk
 	if err := s.runWithHeartbeat(ctx, &caller{startTime: time.Now()}, memory, func() error { return nil }, func(ctx context.Context) (err error) {
 		chunks, err = s.packs.loadChunks(ctx, refs, nil)
@@ -251,15 +255,15 @@ func (s *Server) newCaller(ctx context.Context) *caller {
 
 // runWithHeartbeat calls sendHeartbeat periodically until work returns or the store stalls. A disk
 // operation cannot be canceled, so work may outlive the call; it holds memory until it returns.
-func (s *Server) runWithHeartbeat(ctx context.Context, origin *caller, memory *reservation, sendHeartbeat func() error, work func(context.Context) error) error {
+func (s *Server) runWithHeartbeat(ctx context.Context, origin *caller, memory *admission.Reservation, sendHeartbeat func() error, work func(context.Context) error) error {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, callerKey{}, origin), storeTimeout)
 	defer cancel()
 	result := make(chan error, 1)
-	memory.retain()
+	memory.Retain()
 	go func() {
 		err := work(ctx)
-		memory.release()
+		memory.Release()
 		result <- err
 	}()
 	for ticks := time.Tick(heartbeatInterval); ; {
