@@ -167,6 +167,8 @@ func (e *Environment) CheckSaves(ctx context.Context, c *Cluster, reader *worklo
 	for _, d := range saved {
 		if version, isRead := found.Versions[d.Path]; !isRead {
 			e.RecordError("check "+d.Path, errors.New("no machine read the file"))
+		} else if version != workload.UnknownVersion && found.IsBackup[d.Path] {
+			e.RecordError("check "+d.Path, d.Sessions.CheckBackupVersion(version))
 		} else if version != workload.UnknownVersion {
 			e.RecordError("check "+d.Path, d.Sessions.CheckFinalVersion(version))
 		}
@@ -197,22 +199,27 @@ func omitRecoveryCopies(copyPaths []string, documents []*workload.Document) []st
 // finalState is what the read-back has found.
 type finalState struct {
 	Versions  map[string]int  // by path
+	IsBackup  map[string]bool // the document is missing, and its version is that of its backup
 	CopyPaths map[string]bool // of the conflict copies
 }
 
 // readBack reads each office's documents and lists their directories. The first machine gets the results of all.
 func (e *Environment) readBack(ctx context.Context, documents map[*workload.Office][]*workload.Document) (finalState, error) {
 	var mutex sync.Mutex // guards found and isListed
-	found, isListed := finalState{map[string]int{}, map[string]bool{}}, map[string]bool{}
+	found, isListed := finalState{map[string]int{}, map[string]bool{}, map[string]bool{}}, map[string]bool{}
 	checkDocument := func(o *workload.Office, d *workload.Document) {
 		result, err := d.ReadWith(o, workload.MountClient(o.Mount))
+		isBackup := errors.Is(err, os.ErrNotExist)
+		if isBackup {
+			result, err = d.ReadBackup(o, workload.MountClient(o.Mount))
+		}
 		if e.RecordError("check "+d.Path, err) {
 			result.Version = workload.UnknownVersion
 		}
 		directory := filepath.Dir(d.Path)
 		mutex.Lock()
 		wasListed := isListed[directory]
-		found.Versions[d.Path], isListed[directory] = result.Version, true
+		found.Versions[d.Path], found.IsBackup[d.Path], isListed[directory] = result.Version, isBackup, true
 		if mutex.Unlock(); wasListed {
 			return
 		}
@@ -238,6 +245,7 @@ func (e *Environment) readBack(ctx context.Context, documents map[*workload.Offi
 	parts, err := group.Gather(e.Group, "read the final versions", found)
 	for _, part := range parts {
 		maps.Copy(found.Versions, part.Versions)
+		maps.Copy(found.IsBackup, part.IsBackup)
 		maps.Copy(found.CopyPaths, part.CopyPaths)
 	}
 	return found, err

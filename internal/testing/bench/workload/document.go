@@ -145,7 +145,14 @@ func (d *Document) verify(file io.Reader, o *Office, startTime time.Time, seenVe
 func (d *Document) Read(o *Office) (Opening, error) { return d.ReadWith(o, o.GetClient(0)) }
 
 // ReadWith is Read through c.
-func (d *Document) ReadWith(o *Office, c Client) (Opening, error) {
+func (d *Document) ReadWith(o *Office, c Client) (Opening, error) { return d.readPath(o, c, d.Path) }
+
+// ReadBackup is ReadWith for the name that a save by rename gives the previous version.
+func (d *Document) ReadBackup(o *Office, c Client) (Opening, error) {
+	return d.readPath(o, c, d.GetSiblingPath(backupExtension))
+}
+
+func (d *Document) readPath(o *Office, c Client, path string) (Opening, error) {
 	v := d.getView(o)
 	v.saveLock.RLock()
 	defer v.saveLock.RUnlock()
@@ -153,7 +160,7 @@ func (d *Document) ReadWith(o *Office, c Client) (Opening, error) {
 	seenVersion := v.seenVersion
 	d.Mutex.Unlock()
 	startTime := time.Now()
-	file, err := c.OpenFile(d.Path, os.O_RDONLY)
+	file, err := c.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return Opening{}, err
 	}
@@ -261,8 +268,8 @@ func (s *EditSession) Abandon() {
 }
 
 // GetSiblingPath returns the document's path with another extension.
-func (s *EditSession) GetSiblingPath(extension string) string {
-	return strings.TrimSuffix(s.Path, filepath.Ext(s.Path)) + extension
+func (d *Document) GetSiblingPath(extension string) string {
+	return strings.TrimSuffix(d.Path, filepath.Ext(d.Path)) + extension
 }
 
 // CreateOwnerFile writes the owner file of a drawing.
@@ -395,9 +402,11 @@ func (s *EditSession) WriteInPlace(content Layout, version int) error {
 	return s.File.Sync()
 }
 
+const backupExtension = ".bak"
+
 // writeByRename follows AutoCAD's sequence, and then deletes the backup.
 func (s *EditSession) writeByRename(content Layout, version int) error {
-	temporaryPath, backupPath := s.GetSiblingPath(fmt.Sprintf("-%d.tmp", version)), s.GetSiblingPath(".bak")
+	temporaryPath, backupPath := s.GetSiblingPath(fmt.Sprintf("-%d.tmp", version)), s.GetSiblingPath(backupExtension)
 	if err := s.WriteFile(s.Client, temporaryPath, content, true); err != nil {
 		return err
 	}

@@ -57,9 +57,11 @@ func (l SessionLog) CheckRefusal(refused *SessionRecord, skew time.Duration) err
 			return ErrInUse
 		}
 	}
-	return &report.Violation{Kind: report.ViolationWrongRefusal, Cause: fmt.Errorf("refused after %s, although no other office had the file open",
-		report.FormatDuration(refused.AnswerTime-refused.CallTime))}
-
+	cause := fmt.Errorf("refused after %s, although no other office had the file open", report.FormatDuration(refused.AnswerTime-refused.CallTime))
+	if last := l.FindLastGrant(refused.CallTime, func(s *SessionRecord) bool { return s.EndTime < refused.CallTime }); last != nil {
+		cause = fmt.Errorf("%w; %s had closed it %s before the call", cause, last.Office, report.FormatDuration(refused.CallTime-last.EndTime))
+	}
+	return &report.Violation{Kind: report.ViolationWrongRefusal, Cause: cause}
 }
 
 // CheckGrant returns a violation if another session was still open, or if granted read an old version.
@@ -78,6 +80,16 @@ func (l SessionLog) CheckGrant(granted *SessionRecord, skew time.Duration) error
 // CheckFinalVersion returns a violation unless version is that of the last save.
 func (l SessionLog) CheckFinalVersion(version int) error {
 	return l.checkVersion(report.ViolationLostSave, version, group.Never)
+}
+
+// CheckBackupVersion is CheckFinalVersion for the backup of a document that is missing. Only a save that a
+// failover has interrupted between its renames may leave that, and the backup then has the version that it replaces.
+func (l SessionLog) CheckBackupVersion(version int) error {
+	last := l.FindLastGrant(group.Never, func(*SessionRecord) bool { return true })
+	if last == nil || !last.IsInterrupted || last.SavedVersion == 0 || last.IsSavedInPlace || last.IsAcknowledged || version != last.ReadVersion {
+		return &report.Violation{Kind: report.ViolationLostSave, Cause: fmt.Errorf("the file is missing, and its backup has version %d", version)}
+	}
+	return l.CheckFinalVersion(version)
 }
 
 // checkVersion accepts the last acknowledged save of the sessions granted before deadline, and any
