@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -113,4 +114,18 @@ func TestMergedRecordsShowViolations(t *testing.T) {
 	})
 	require.NoError(t, errors.Join(errs...))
 	require.EqualError(t, result.CheckViolations(), "double grants: 1\nstale write-opens: 1")
+}
+
+func TestPhaseNamesItsLastParticipant(t *testing.T) {
+	result, errs := runOnMachines(t, []uint64{1, 1}, func(e *Environment) error {
+		return e.MeasurePhase("work", func(p *Phase) error {
+			for number := 1 + e.Group.Index; number <= 10; number += 2 {
+				p.FinishAfter(time.Duration(number)*time.Second, "office%d", number)
+			}
+			return nil
+		})
+	})
+	var text strings.Builder
+	require.NoError(t, errors.Join(append(errs, result.WriteTable(&text))...))
+	require.Regexp(t, `work +[0-9.]+ +10 +6 +9 +10 +office10\n`, text.String())
 }
