@@ -221,7 +221,7 @@ type HandleCalls interface {
 	FlushInherited(handle HandleID, isHeldByOpener func() bool) error
 	// FinishClose follows a Flush by the local process that opened the file. If that save would not yet survive a failover
 	// as a version, it calls isLastClose, which reports whether that process, and for an empty file its descendants too,
-	// have no descriptor of the handle left.
+	// have no descriptor of the handle left. It also follows Samba's Flush, which is always the last, so that no failover restores that handle's lock.
 	FinishClose(handle HandleID, isLastClose func() bool) error
 	// Fsync makes the writes durable and publishes a version.
 	Fsync(handle HandleID) error

@@ -57,7 +57,7 @@ func (t *Table) storeSessionRecord(key namespace.Key) {
 		if (member.Phase != editsession.Suspended || t.IsMidSave(edited)) && !isLost && !slices.Contains(edited.unconfirmedUIDs, member.UID) {
 			stored.MemberUids = append(stored.MemberUids, member.UID)
 		}
-		if member.HasFileOpen() {
+		if member.Phase == editsession.Recovered || member.Phase == editsession.Open && !edited.isClosedBy(member.UID) {
 			stored.HandleUids = append(stored.HandleUids, member.UID)
 		}
 		if member.Phase == editsession.Recovered && member.HadOwnerFile {

@@ -48,6 +48,17 @@ func (s *Session) RemoveWriter(writer *opens.Handle) {
 	}
 }
 
+// isClosedBy reports whether uid has write handles, and only their releases are outstanding.
+func (s *Session) isClosedBy(uid uint32) (isClosed bool) {
+	for _, writer := range s.writers {
+		if writer.UID() == uid && !writer.IsClosed() {
+			return false
+		}
+		isClosed = isClosed || writer.UID() == uid
+	}
+	return isClosed
+}
+
 // IsBeingClosed reports whether each handle of a session has just been flushed. The kernel sends the
 // release after close(2) has returned, and a refusal in between would be wrong.
 func (t *Table) IsBeingClosed(open *Session) bool {

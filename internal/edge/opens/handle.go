@@ -23,7 +23,7 @@ type Handle struct {
 
 	isRemote, isCreator, isAppend, isWriteOnly bool
 
-	isAbandoned bool
+	isAbandoned, isClosed bool
 	// lastIDAtChange is at least the ID of each handle that was open at this one's last change.
 	lastIDAtChange   uint64
 	isMovedInSave    bool // another program has renamed the file since the first unsaved write
@@ -86,6 +86,12 @@ func (h *Handle) IsMovedInSave() bool { return h.isMovedInSave }
 
 // SetMovedInSave changes IsMovedInSave.
 func (h *Handle) SetMovedInSave(isMovedInSave bool) { h.isMovedInSave = isMovedInSave }
+
+// IsClosed reports whether the last descriptor is known to be closed, although the release has not arrived.
+func (h *Handle) IsClosed() bool { return h.isClosed }
+
+// MarkClosed makes IsClosed true.
+func (h *Handle) MarkClosed() { h.isClosed = true }
 
 // FlushTime returns when the last flush ended, or 0.
 func (h *Handle) FlushTime() time.Duration { return h.flushTime }

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +87,29 @@ func TestReleaseThatOvertakesItsCommitWaitsForIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReleaseThatALostHubHasAcknowledgedIsRepeated(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		earlierArchive, isDelaying := f.createBackup(), true
+		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
+			if isCommit(request) && isDelaying { // the office learns of the restore before it has the outcome
+				return time.Minute
+			}
+			return 0
+		}
+		alice.revise("plan", "v2")
+		handle, _ := bob.edit("plan")
+		releasedFence := f.perth.fs.GetStatus().OpenFiles[0].Fence
+		bob.close(handle)
+		f.world.Sleep(2 * time.Second)
+		f.Hub.Close()
+		f.objects.Objects, isDelaying = earlierArchive, false
+		f.StartEmptyHub()
+		f.world.Sleep(time.Minute)
+		f.commitEdit(alice, "v3")
+		require.Greater(t, slices.Max(f.requireRisingFences()), releasedFence)
+	})
 }

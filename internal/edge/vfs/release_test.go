@@ -25,3 +25,23 @@ func TestLeaseOnADeletedNameIsReturnedAfterAnOutage(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestFailoverBetweenTheCloseAndTheReleaseOfAnSMBHandleKeepsNoLock(t *testing.T) {
+	t.Parallel()
+	for _, isAnotherHandleOpen := range []bool{false, true} {
+		runWithFiles(t, []string{"plan.dwg"}, func(f *testCluster, alice, bob user) {
+			if alice.caller.IsRemote = true; isAnotherHandleOpen {
+				alice.edit("plan.dwg")
+			}
+			handle, _ := alice.edit("plan.dwg")
+			alice.writeHandle(handle, "saved")
+			require.NoError(t, alice.fs.Flush(handle))
+			require.NoError(t, alice.fs.FinishClose(handle, nil))
+			f.leeds.restart()
+			f.world.Sleep(5 * time.Second)
+			_, err := bob.tryOpen("plan.dwg", forWriting)
+			require.Equal(t, isAnotherHandleOpen, err != nil, err)
+			f.requireTree(map[string]string{"plan.dwg": "saved"})
+		})
+	}
+}

@@ -213,7 +213,7 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 		return a.errnos.convertError(origin, a.fileSystem.FlushInherited(file.handle, func() bool { return a.files.isHeldByOpener(origin, file) }))
 	}
 	err := a.fileSystem.Flush(file.handle)
-	if err == nil && file.isWritable && !origin.isSamba {
+	if err == nil && file.isWritable && origin.isSamba == (file.samba != nil) {
 		err = a.fileSystem.FinishClose(file.handle, func() bool { return a.files.isLastClose(origin, file) })
 	}
 	return a.errnos.convertError(origin, err)

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
+	"leasefs/internal/edge/replica"
 	"leasefs/internal/edge/workingcopy"
 	"leasefs/internal/edge/workingcopy/records"
 )
@@ -67,6 +69,10 @@ func (s *Saver) flushHandle(id filesystem.HandleID, isHeldByOpener func() bool) 
 // FinishClose implements filesystem.FileSystem.
 func (s *Saver) FinishClose(id filesystem.HandleID, isLastClose func() bool) error {
 	return s.runner.RunOnHandle(id, func(closed *opens.Handle) error {
+		if closed.IsRemote() {
+			s.storeRemoteClose(closed)
+			return nil
+		}
 		saved, isLast := closed.Node(), false
 		working := workingcopy.Get(saved)
 		if !working.HasUnconfirmedFlush(closed) {
@@ -88,6 +94,22 @@ func (s *Saver) FinishClose(id filesystem.HandleID, isLastClose func() bool) err
 		}
 		return err
 	})
+}
+
+// storeRemoteClose may block for one round trip to the standby. The release follows the client's reply, so a failover
+// between them would keep a closed file locked for a term. A new file does not wait, because a copy of a tree closes thousands.
+func (s *Saver) storeRemoteClose(closed *opens.Handle) {
+	if closed.IsAbandoned() || s.primaryTerm.State().Mode != replica.ModePaired {
+		return
+	}
+	closed.MarkClosed()
+	kept := slices.DeleteFunc(edits.ListKeptSessions(closed), (*edits.Session).HasOnlyNewFile)
+	for _, edited := range kept {
+		s.edits.StoreSession(edited)
+	}
+	if len(kept) > 0 {
+		_ = s.monitor.RunUnlocked(func() error { return s.primaryTerm.Confirm(replica.ClockReading{}, 0) }) // a failure only keeps the lock
+	}
 }
 
 // SaveThrough is saveNode for a call on a handle. A creator that has saved some bytes is an editor like any other.
