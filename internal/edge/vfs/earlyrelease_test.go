@@ -95,7 +95,8 @@ func TestReleaseThatALostHubHasAcknowledgedIsRepeated(t *testing.T) {
 		alice, bob := f.leeds.as(1), f.perth.as(2)
 		earlierArchive, isDelaying := f.createBackup(), true
 		f.leeds.DelayResponse = func(request *api.HubRequest) time.Duration {
-			if isCommit(request) && isDelaying { // the office learns of the restore before it has the outcome
+			// The office learns of the restore before it has the outcome, or has taken the unedited file back.
+			if isDelaying && (isCommit(request) || request.GetAcquire().GetIsAhead()) {
 				return time.Minute
 			}
 			return 0
@@ -108,7 +109,7 @@ func TestReleaseThatALostHubHasAcknowledgedIsRepeated(t *testing.T) {
 		f.Hub.Close()
 		f.objects.Objects, isDelaying = earlierArchive, false
 		f.StartEmptyHub()
-		f.world.Sleep(time.Minute)
+		f.world.Sleep(2 * time.Minute)
 		f.commitEdit(alice, "v3")
 		require.Greater(t, slices.Max(f.requireRisingFences()), releasedFence)
 	})
