@@ -125,10 +125,15 @@ func (m *Manager) sendReleases(shard *hubsession.Shard, releases []*api.LeaseRel
 			m.monitor.Sleep(hubsession.ReconnectInterval)
 		}
 	}
+	resetCount := m.hub.ResetCount()
 	for slices.ContainsFunc(releases[0].GetAfter(), m.isInLog) { // its records would count as changes under a lost lease
 		if m.monitor.Changed().WaitTimeout(monitor.PollInterval); m.monitor.IsClosed() {
 			return
 		}
+	}
+	if resetCount != m.hub.ResetCount() { // a restored hub has been told to keep the leases for that commit
+		m.sendReleases(shard, releases, position)
+		return
 	}
 	m.leaseTable.AcknowledgeReleases(releases)
 	m.monitor.Changed().Broadcast()
