@@ -118,3 +118,20 @@ func TestCatalogOfWaitCurrentSurvivesAFailover(t *testing.T) {
 		require.Equal(t, "base", f.leeds.as(1).read("plan"))
 	})
 }
+
+func TestCreationWhoseSecondAttemptMeetsARemovedDirectoryFindsNoPath(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, nil, func(f *testCluster, alice, bob user) {
+		alice.mkdir("a")
+		alice.mkdir("a/b")
+		f.world.Sleep(10 * time.Second)
+		outer, inner := bob.stat("a").Node, bob.stat("a/b").Node
+		require.NoError(t, alice.getClient().RemoveDirectory("a/b"))
+		require.NoError(t, alice.getClient().RemoveDirectory("a"))
+		f.waitUntilConverged()
+		_, _, err := bob.fs.Create(bob.caller, inner, "new", 0o644, forWriting)
+		require.ErrorIs(t, err, filesystem.ErrStale)
+		_, _, err = bob.fs.Create(bob.caller, outer, "new", 0o644, forWriting)
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+	})
+}
