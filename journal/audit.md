@@ -589,7 +589,7 @@ No rule for P1 to P5 had a finding in the 34,659 saves of the last two runs, and
 | 11 queries missed a transaction, 13 transactions were only in a copy, and one set had a visible copy | 9 | Two databases had up to 19 s of uncommitted transactions when both filers of their office were killed, and the hub then revoked the leases. The checker allows a commit 5 s. I first blamed a backlog, but that office's documents committed in about 1 s. Overlapping connections had [held back](../docs/file-sets.md#while-the-link-works) both commits. One database had then been closed for 6 s, and why its commit took longer is **not traced**. |
 | Two LibreOffice saves failed, and a document was missing during a save of 20 s | 7 | The saves stalled for longer than [a closed file stays locked](../docs/rules.md#how-long-a-closed-file-stays-locked). |
 | A closed file was refused for 5 to 7 s | 6, 7 | In run 6 its user was saving other documents in that directory, which stops the idle time. Run 7 was not traced to that detail. |
-| The holder's rename onto its backup was refused after 10 s | 7 | A branch in another office held the backup, and its commit took those 10 s. Which rule then refused is **not traced**. |
+| The holder's rename onto its backup was refused after 10 s | 7 | A branch in another office held the backup, and its commit took those 10 s. Such a backup is now [released at once](bugs/rejected-branch-keeps-reclaimed-lease.md). |
 
 ## Runs with held writes and leases ahead
 

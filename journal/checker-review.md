@@ -412,8 +412,8 @@ A model-run review. The model had written none of the changes, and nobody has re
 
 | Load | Result |
 |---|---|
-| Concurrent writers of 30 MB without a standby, over SMB and the mount, in five orders. The store fails for 3 to 30 s, the hub is paused or killed, the link is cut or slows to 2 Mbit/s, or the standby returns. | Each of 25 acknowledged files is intact. In a store outage of 30 s, an appending writer went on after 13 s, but a random and a backward writer beside it waited for all of it. The cause is not traced. |
-| Bursts of write-opens and `rm -r` over a tree with shapefiles, geodatabases and models, beside another office's edits. The hub is killed, or either office fails over. | 217 saves of files, with no stale read, loss or copy. One creation got `EACCES` during the removal with the hub's restart. The cause is not traced. |
+| Concurrent writers of 30 MB without a standby, over SMB and the mount, in five orders. The store fails for 3 to 30 s, the hub is paused or killed, the link is cut or slows to 2 Mbit/s, or the standby returns. | Each of 25 acknowledged files is intact. In a store outage of 30 s, an appending writer went on after 13 s, but a random and a backward writer beside it waited for all of it. It is [fixed](bugs/starved-writer-waits-for-store-outage.md). |
+| Bursts of write-opens and `rm -r` over a tree with shapefiles, geodatabases and models, beside another office's edits. The hub is killed, or either office fails over. | 217 saves of files, with no stale read, loss or copy. One creation got `EACCES` during the removal with the hub's restart. It is [fixed](bugs/removal-refuses-second-attempt.md). |
 | A participant creates a shared model with 2,300 members | 120 s, with the filer's mutex held: each save of a member compared all sets of its group with all records. One pass takes that to 30 s, both on a loaded machine. A group's records, and without a lease on `NAME_backup` its listing, are still read for each member. |
 | One save of that model, with an `rmdir` inside. The hub is killed and the link is cut during its commit, and another office saves next. | No mixed set, loss or wrong read, in one round. Each open of a member takes about 25 ms of CPU time. |
 | The same for a geodatabase of 34,000 files | No result. The first save took 134 s and reached the other office, and the run timed out before the fault. |

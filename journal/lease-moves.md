@@ -70,3 +70,14 @@ In a peak over SMB, the two slowest of 131 moves took about two of the waiter's 
 
 Two runs of that peak on a machine whose disk stalled for seconds each had one wrong refusal, at `657f6475` and with these changes. Three runs without stalls had none.
 The suspected cause is a kernel release that arrives more than `MaxHandOffDelay` after its flush, so that the holder still counts the file as open. That is not confirmed.
+
+A later attempt froze the file system of a whole cluster repeatedly, with a build that logged the origin of each refusal:
+
+| Load | Stalls | Wrong refusals |
+|---|---|---|
+| A peak over SMB with 3,000 write-opens | 2.5 s | None |
+| Two offices take turns on 24 files, over SMB and the mount; 2,390 edits | 1 to 6 s | None |
+| The same; 1,094 edits | 1 to 12 s | 9, after stalls of about 8 s. Each was `EROFS`, because the hub found the holder unreachable |
+
+So the suspected cause did not show. In the long stalls the holder's primary had also stopped answering its standby, and a new epoch followed. Its office was then rightly unreachable, which the benchmark counts as a wrong refusal
+because it has injected no fault. The errors of the two original runs were not kept, so that they had this cause is inferred.
