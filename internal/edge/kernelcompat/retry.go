@@ -101,15 +101,9 @@ func (r *Retries) ExpectRetry(op *call.Operation, key namespace.Key, staleNode f
 }
 
 // ExpectPathRetry returns the error for an operation whose path has a directory that has moved. The second attempt
-// may reach another directory, so it is recognized by its thread alone. It is refused if a further move overtakes it,
-// unless that, or a removal, has left no directory on the path.
+// may reach another directory, so it is recognized by its thread alone. It is refused if a further move overtakes it.
 func (r *Retries) ExpectPathRetry(op *call.Operation, name *call.Name) error {
 	if r.FinishPathRetry(op); GetRetries(op).pathRetry != nil {
-		if slices.ContainsFunc(name.Directory.ListAncestors(), func(ancestor *nodes.Node) bool {
-			return r.catalog.Get(ancestor.Key()) != nil && r.tree.GetLiveInode(ancestor.Key()) == nil
-		}) {
-			return filesystem.ErrNotFound
-		}
 		return &filesystem.BusyError{Refusal: &api.Refusal{User: r.catalog.Get(name.Directory.Key()).GetUser()}}
 	}
 	return r.addRetry(op, &ExpectedRetry{}, name.Key.DirectoryID)

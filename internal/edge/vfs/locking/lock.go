@@ -109,7 +109,7 @@ func (l *Locker) LockNames(op *call.Operation, names ...*call.Name) error {
 		l.UnlockNames(op)
 		for _, name := range names {
 			if err := l.LockName(op, name); errors.Is(err, filesystem.ErrStale) || err == nil && name.HasLostDirectory() {
-				return l.retries.ExpectPathRetry(op, name)
+				return l.resolver.expectPathRetry(op, name)
 			} else if err != nil {
 				return err
 			}

@@ -66,6 +66,24 @@ func (r *Resolver) AwaitFormerEntry(op *call.Operation, name *call.Name) (former
 	return former
 }
 
+// fetchPath blocks. It returns the names from the root to the directory of key, or none if the hub does not link that.
+func (r *Resolver) fetchPath(op *call.Operation, key namespace.Key) ([]*api.Key, error) {
+	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
+	response, err := r.hubCalls.Call(op, r.hub.GetShard(key.DirectoryID), request, hubcall.CallTimeout)
+	return response.GetLookup().GetPath(), err
+}
+
+// expectPathRetry may block. It is kernelcompat.Retries.ExpectPathRetry, but a second attempt whose directory has been removed is no conflict with another user.
+func (r *Resolver) expectPathRetry(op *call.Operation, name *call.Name) error {
+	retryErr := r.retries.ExpectPathRetry(op, name)
+	if directoryID := name.Key.DirectoryID; call.IsRefusal(retryErr) && directoryID != namespace.RootID && r.log.GetNewDirectory(directoryID) == nil {
+		if path, err := r.fetchPath(op, name.Key); err == nil && len(path) == 0 {
+			return filesystem.ErrNotFound
+		}
+	}
+	return retryErr
+}
+
 // relocateDirectory may block. It precedes a change in directory, whose ancestor unlinked has lost its name, and links the nodes
 // of its present path. An edit session takes from them which directories no other office may move.
 func (r *Resolver) relocateDirectory(op *call.Operation, directory, unlinked *nodes.Node) error {
@@ -74,9 +92,7 @@ func (r *Resolver) relocateDirectory(op *call.Operation, directory, unlinked *no
 	}
 	// The hub may not know directory yet. Any name serves to ask for the path.
 	key := namespace.Key{DirectoryID: unlinked.Inode().GetFileId(), Name: directory.Key().Name}
-	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
-	response, err := r.hubCalls.Call(op, r.hub.GetShard(key.DirectoryID), request, hubcall.CallTimeout)
-	path := response.GetLookup().GetPath()
+	path, err := r.fetchPath(op, key)
 	for index := 0; index < len(path) && err == nil; index++ {
 		err = r.listings.FetchEntry(op, namespace.DecodeKey(path[index]))
 	}

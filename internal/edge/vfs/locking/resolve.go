@@ -70,7 +70,7 @@ func NewResolver(
 func (r *Resolver) DeferChange(op *call.Operation) error {
 	for _, name := range op.Names {
 		if err := r.verifyPath(op, name.Directory, r.monitor.Now()); errors.Is(err, filesystem.ErrStale) {
-			return r.retries.ExpectPathRetry(op, name)
+			return r.expectPathRetry(op, name)
 		}
 	}
 	return filesystem.ErrWouldBlock
@@ -118,7 +118,7 @@ func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spe
 	}
 	r.retries.NotePathRetry(op)
 	if err = r.resolveKey(op, directory, name.Key); errors.Is(err, filesystem.ErrStale) {
-		return name, r.retries.ExpectPathRetry(op, name)
+		return name, r.expectPathRetry(op, name)
 	} else if err != nil {
 		return name, err
 	}

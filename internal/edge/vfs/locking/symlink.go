@@ -36,7 +36,7 @@ func (r *Resolver) verifySymlinks(op *call.Operation, name *call.Name) error {
 		}
 		if r.tree.IsOutdated(link) {
 			r.monitor.Sleep(max(link.CachedUntil()-r.monitor.Now(), 0))
-			return r.retries.ExpectPathRetry(op, name)
+			return r.expectPathRetry(op, name)
 		}
 	}
 	return nil
