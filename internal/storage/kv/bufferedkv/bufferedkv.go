@@ -1,8 +1,8 @@
 // Package bufferedkv keeps a kv.Store's disk out of its callers' critical sections.
 //
 // Apply only changes memory. Sync passes everything applied since the previous Sync to the underlying store as one
-// batch, in which each key occurs once. Recently read or written keys stay in memory, absent ones too, so a
-// caller can load a key before it takes its own lock.
+// batch, in which each key occurs once. Recently read keys stay in memory, absent ones too, so a caller can load a key
+// before it takes its own lock. A write updates such a key. Most other keys are never read, so their writes are not cached.
 //
 // Invariants: the Store's mutex is never held during disk I/O, and its memory is bounded.
 package bufferedkv
@@ -136,7 +136,9 @@ func (s *Store) Apply(batch []kv.Write) {
 			written.value, written.exists = bytes.Clone(write.Value), true
 		}
 		s.pending.put(written)
-		s.cacheLocked(written)
+		if s.recent.hasKey(write.Key) || s.older.hasKey(write.Key) || s.loads[write.Key] != nil {
+			s.cacheLocked(written)
+		}
 		delete(s.loads, write.Key)
 	}
 	isFull := s.pending.byteCount > maxBufferedBytes

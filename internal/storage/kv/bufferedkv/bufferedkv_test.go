@@ -55,6 +55,7 @@ func TestStalledDiskBlocksNoWriteAndNoCachedRead(t *testing.T) {
 func TestCacheIsBoundedAndStaysCurrent(t *testing.T) {
 	store := New(memkv.New(nil))
 	for index := range 40 {
+		requireValue(t, store, fmt.Sprint(index), "")
 		store.Apply([]kv.Write{{Key: fmt.Sprint(index), Value: make([]byte, 1<<20)}, {Key: "last", Value: fmt.Append(nil, index)}})
 		store.Sync()
 		requireValue(t, store, "last", fmt.Sprint(index))
@@ -62,4 +63,12 @@ func TestCacheIsBoundedAndStaysCurrent(t *testing.T) {
 	require.Less(t, len(store.recent.rows)+len(store.older.rows), 2*generationBytes>>20)
 	value, _ := store.Get("0")
 	require.Len(t, value, 1<<20)
+}
+
+func TestOnlyWritesOfReadKeysAreCached(t *testing.T) {
+	store := New(memkv.New(nil))
+	requireValue(t, store, "read", "")
+	store.Apply([]kv.Write{{Key: "read", Value: []byte("1")}, {Key: "unread", Value: []byte("2")}})
+	require.Equal(t, map[string]row{"read": {"read", []byte("1"), true}}, store.recent.rows)
+	requireValue(t, store, "unread", "2")
 }

@@ -13,6 +13,11 @@ func newGeneration() *generation {
 	return &generation{rows: map[string]row{}, keys: btree.NewOrderedG[string](treeDegree)}
 }
 
+func (g *generation) hasKey(key string) bool {
+	_, isFound := g.rows[key]
+	return isFound
+}
+
 func (g *generation) put(added row) {
 	g.byteCount += added.getSize()
 	if replaced, isReplaced := g.rows[added.key]; isReplaced {
