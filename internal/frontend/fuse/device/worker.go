@@ -9,16 +9,18 @@ import (
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"leasefs/internal/core/bufferpool"
 )
 
 const (
-	opcodeRead, opcodeInit, opcodeReadDirectory, opcodeReadDirectoryPlus = 15, 26, 28, 44
+	opcodeRead, opcodeGetXattr, opcodeListXattr, opcodeInit, opcodeReadDirectory, opcodeIoctl, opcodeReadDirectoryPlus = 15, 22, 23, 26, 28, 39, 44
 
 	outHeaderBytes = 16
 	// overheadBytes has room for the headers and names of any message.
 	overheadBytes = 4096
-	// maxSmallReplyBytes covers an extended attribute, a symlink's target and the result of an ioctl.
-	maxSmallReplyBytes = 64 << 10
+	// maxCopiedRequestBytes bounds the requests that move to a buffer of their own size, because a read needs a largeBuffer.
+	maxCopiedRequestBytes = 128<<10 + overheadBytes
 	maxIdleWorkerCount = 256
 
 	// localPollDuration covers the time in which a caller wakes up and makes its next system call.
@@ -37,13 +39,13 @@ var (
 	workers = sync.Pool{New: func() any { return &worker{} }}
 )
 
-// worker serves one request at a time. While its handler blocks, it holds a largeBuffer only for a large READ or WRITE.
+// worker serves one request at a time. While its handler blocks, it holds a largeBuffer only for a large WRITE.
 type worker struct {
 	*Connection
-	request      []byte       // in smallRequest or largeRequest
-	largeRequest *largeBuffer // nil for a small request
+	request      []byte       // in smallRequest, largeRequest or a buffer of package bufferpool
+	largeRequest *largeBuffer // nil for a copied request
 	smallRequest [overheadBytes]byte
-	smallReply   [maxSmallReplyBytes + overheadBytes]byte
+	smallReply   [2 * overheadBytes]byte // has room for the target of a symlink
 }
 
 // runWorker starts with the duty of waiting for the device.
@@ -130,13 +132,17 @@ func (w *worker) readRequest(descriptor uintptr) error {
 	for errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) { // ENOENT: the caller has withdrawn its request
 		length, err = unix.Read(int(descriptor), buffer[:])
 	}
-	if length > len(w.smallRequest) {
+	if length > maxCopiedRequestBytes {
 		w.request, w.largeRequest = buffer[:length], buffer
 		return nil
 	}
 	defer largeBuffers.Put(buffer)
 	if err != nil {
 		return err
+	}
+	if length > len(w.smallRequest) {
+		w.request = bufferpool.Clone(buffer[:length])
+		return nil
 	}
 	w.request = w.smallRequest[:copy(w.smallRequest[:], buffer[:length])]
 	// The kernel sends INIT first, so no other worker exists yet.
@@ -146,15 +152,24 @@ func (w *worker) readRequest(descriptor uintptr) error {
 	return nil
 }
 
-func (w *worker) serveRequest() {
-	header, reply := (*gofuse.InHeader)(unsafe.Pointer(&w.request[0])), w.smallReply[:]
+// getReplyPayloadBytes returns the most bytes of data that a request asks for.
+func getReplyPayloadBytes(header *gofuse.InHeader) int {
 	switch header.Opcode {
 	case opcodeRead, opcodeReadDirectory, opcodeReadDirectoryPlus:
-		if (*gofuse.ReadIn)(unsafe.Pointer(header)).Size > maxSmallReplyBytes {
-			buffer := largeBuffers.Get().(*largeBuffer)
-			defer largeBuffers.Put(buffer)
-			reply = buffer[:]
-		}
+		return int((*gofuse.ReadIn)(unsafe.Pointer(header)).Size)
+	case opcodeGetXattr, opcodeListXattr:
+		return int((*gofuse.GetXAttrIn)(unsafe.Pointer(header)).Size)
+	case opcodeIoctl:
+		return int((*gofuse.IoctlIn)(unsafe.Pointer(header)).OutSize)
+	}
+	return 0
+}
+
+func (w *worker) serveRequest() {
+	header, reply := (*gofuse.InHeader)(unsafe.Pointer(&w.request[0])), w.smallReply[:]
+	if replyBytes := getReplyPayloadBytes(header) + overheadBytes; replyBytes > len(reply) {
+		reply = bufferpool.Get(replyBytes)
+		defer bufferpool.Put(reply)
 	}
 	length, status := w.decoder.HandleRequest([][]byte{w.request}, [][]byte{reply})
 	if !status.Ok() {
@@ -166,6 +181,8 @@ func (w *worker) serveRequest() {
 	}
 	if w.largeRequest != nil {
 		largeBuffers.Put(w.largeRequest)
-		w.request, w.largeRequest = nil, nil
+	} else if len(w.request) > len(w.smallRequest) {
+		bufferpool.Put(w.request)
 	}
+	w.request, w.largeRequest = nil, nil
 }
