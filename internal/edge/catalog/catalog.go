@@ -120,23 +120,32 @@ type Change struct {
 
 // FindChanges returns the changes that those of entries make which are newer than the stored ones. It stores nothing.
 func (c *Catalog) FindChanges(entries ...*api.Entry) (changes []Change) {
-	newest := map[string]*api.Entry{}
+	newest := map[namespace.Key]*api.Entry{}
 	for _, entry := range entries {
-		recordKey := c.formatEntryKey(namespace.DecodeKey(entry.GetKey()))
-		previous := newest[recordKey]
+		key := namespace.DecodeKey(entry.GetKey())
+		previous := newest[key]
 		if previous == nil {
-			previous = replica.Load[api.Entry](c.store, recordKey)
+			previous = c.getStored(key)
 		}
 		if previous != nil && previous.GetPosition() >= entry.GetPosition() {
 			continue
 		}
-		newest[recordKey] = entry
+		newest[key] = entry
 		changes = append(changes, Change{Previous: previous, Entry: entry})
 	}
 	return changes
 }
 
+// getStored returns nil if the store has no entry for key.
+func (c *Catalog) getStored(key namespace.Key) *api.Entry {
+	if entry, _ := c.decoded.Peek(key); entry.GetPosition() > 0 { // Preload gives the other names of a listed directory position 0
+		return entry
+	}
+	return replica.Load[api.Entry](c.store, c.formatEntryKey(key))
+}
+
 // Store stores the result of FindChanges atomically. No other change may come between the two calls.
+// Nobody may change the entries afterwards.
 func (c *Catalog) Store(changes []Change) {
 	var records []replica.Record
 	var directoryIDs []string
@@ -147,7 +156,9 @@ func (c *Catalog) Store(changes []Change) {
 			directoryIDs = append(directoryIDs, inode.GetFileId())
 		}
 		c.changeCount++
-		c.decoded.Remove(key)
+		if c.decoded.Remove(key) && len(records[len(records)-1].Value) <= maxDecodedBytes {
+			c.decoded.Add(key, change.Entry)
+		}
 	}
 	c.queue.addDirectories(directoryIDs...)
 	if len(records) > 0 {
