@@ -1,7 +1,9 @@
 package sched
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"sync"
 )
 
@@ -16,7 +18,8 @@ const (
 //
 // Large critical sections take a third of the time there, because that processor's caches keep their code and data,
 // and it makes no system calls between them. Each runs in a coroutine, so that it can release the mutex with RunUnlocked.
-// Without contention, as in a simulation, a section runs on its caller's goroutine. See journal/mutex-handover.md.
+// A caller that finds the mutex free runs its coroutine itself, so that the combiner can continue it after a RunUnlocked.
+// Until the first contention, which a simulation never has, there are no coroutines. See journal/mutex-handover.md.
 //
 // It suits only an outermost lock, and no goroutine that is locked to its thread.
 type CombiningMutex struct {
@@ -25,8 +28,9 @@ type CombiningMutex struct {
 	queue      []*waiter
 
 	// The holder of the mutex owns these.
-	running *coroutine // nil unless the combiner is the holder
-	idle    []*coroutine
+	running     *coroutine // nil unless a coroutine is the holder
+	idle        []*coroutine
+	hasCombined bool
 }
 
 // waiter is a blocked caller. Without a section, it waits to become the holder.
@@ -50,6 +54,7 @@ type coroutine struct {
 func newCoroutine() *coroutine {
 	c := &coroutine{}
 	c.resume, c.stop = iter.Pull(func(yield func(func()) bool) {
+		defer repanicWithStack()
 		for c.yield = yield; ; {
 			if c.section(); !yield(nil) {
 				return
@@ -59,33 +64,46 @@ func newCoroutine() *coroutine {
 	return c
 }
 
+// repanicWithStack adds the stack to a panic, because iter.Pull raises it again on another goroutine.
+func repanicWithStack() {
+	if value := recover(); value != nil {
+		panic(fmt.Sprintf("%v\n\n%s", value, debug.Stack()))
+	}
+}
+
 // Run calls section with the mutex held. section must release it only with RunUnlocked.
 func (m *CombiningMutex) Run(section func()) {
-	w := m.lockOrEnqueue(section)
-	if w == nil {
+	w := waiters.Get().(*waiter)
+	w.section = section
+	isHolder := m.lockOrEnqueue(w)
+	if isHolder && !m.hasCombined {
 		defer m.Unlock()
+		w.recycle()
 		section()
 		return
 	}
-	for w.wait(); w.coroutine != nil; w.wait() {
-		w.coroutine.blockingCall()
-		m.queueMutex.Lock()
-		wasLocked := m.isLocked
-		m.isLocked, m.queue = true, append(m.queue, w)
-		if m.queueMutex.Unlock(); !wasLocked {
+	for ; ; isHolder = m.lockOrEnqueue(w) {
+		if isHolder {
+			m.resumeSection(w)
 			m.Unlock()
+		} else {
+			w.wait()
 		}
+		if w.coroutine == nil {
+			w.recycle()
+			return
+		}
+		w.coroutine.blockingCall()
 	}
-	w.section = nil
-	waiters.Put(w)
 }
 
 // Lock implements sync.Locker. Under contention it costs two switches of threads, during which the mutex is unused.
 func (m *CombiningMutex) Lock() {
-	if w := m.lockOrEnqueue(nil); w != nil {
+	w := waiters.Get().(*waiter)
+	if !m.lockOrEnqueue(w) {
 		w.wait()
-		waiters.Put(w)
 	}
+	w.recycle()
 }
 
 // TryLock locks m if it is free, and reports whether it was.
@@ -96,17 +114,14 @@ func (m *CombiningMutex) TryLock() (wasFree bool) {
 	return wasFree
 }
 
-// lockOrEnqueue returns nil if the caller has become the holder.
-func (m *CombiningMutex) lockOrEnqueue(section func()) *waiter {
+// lockOrEnqueue reports whether the caller has become the holder.
+func (m *CombiningMutex) lockOrEnqueue(w *waiter) (isHolder bool) {
 	m.queueMutex.Lock()
 	defer m.queueMutex.Unlock()
-	if !m.isLocked {
-		m.isLocked = true
-		return nil
+	if isHolder, m.isLocked = !m.isLocked, true; !isHolder {
+		m.queue = append(m.queue, w)
 	}
-	w := waiters.Get().(*waiter)
-	w.section, m.queue = section, append(m.queue, w)
-	return w
+	return isHolder
 }
 
 // Unlock implements sync.Locker.
@@ -135,7 +150,7 @@ func (m *CombiningMutex) takeNext() *waiter {
 // combine runs sections until it has unlocked the mutex or passed it on.
 func (m *CombiningMutex) combine(next *waiter) {
 	var served []*waiter
-	for ; next != nil && next.section != nil; next = m.takeNext() {
+	for m.hasCombined = true; next != nil && next.section != nil; next = m.takeNext() {
 		m.resumeSection(next)
 		if served = append(served, next); len(served) == maxWakeBatch {
 			wakeAll(served)
@@ -185,6 +200,11 @@ func wakeAll(served []*waiter) {
 	if len(served) > 0 {
 		served[0].wake <- served[1:]
 	}
+}
+
+func (w *waiter) recycle() {
+	w.section = nil
+	waiters.Put(w)
 }
 
 func (w *waiter) wait() {

@@ -78,3 +78,45 @@ func countWaiters(mutex *CombiningMutex) int {
 	defer mutex.queueMutex.Unlock()
 	return len(mutex.queue)
 }
+
+// newContendedMutex returns an unlocked mutex whose combiner has run.
+func newContendedMutex() *CombiningMutex {
+	var mutex CombiningMutex
+	var task sync.WaitGroup
+	mutex.Lock()
+	task.Go(func() { mutex.Run(func() {}) })
+	for countWaiters(&mutex) == 0 {
+		runtime.Gosched()
+	}
+	mutex.Unlock()
+	task.Wait()
+	mutex.Lock()
+	mutex.Unlock() //nolint:staticcheck // it waits for the combiner
+	return &mutex
+}
+
+func TestCombinerContinuesASectionThatBeganWithoutContention(t *testing.T) {
+	mutex := newContendedMutex()
+	var task sync.WaitGroup
+	var isSectionQueued bool
+	mutex.Run(func() {
+		mutex.RunUnlocked(func() {
+			mutex.Lock()
+			task.Go(func() {
+				for countWaiters(mutex) == 0 {
+					runtime.Gosched()
+				}
+				isSectionQueued = mutex.queue[0].section != nil
+				mutex.Unlock()
+			})
+		})
+	})
+	task.Wait()
+	require.True(t, isSectionQueued)
+}
+
+func TestPanicOfASectionHasItsStack(t *testing.T) {
+	mutex := newContendedMutex()
+	defer func() { require.Regexp(t, `(?s)^violated.*TestPanicOfASectionHasItsStack\.func`, recover()) }()
+	mutex.Run(func() { panic("violated") })
+}

@@ -39,6 +39,17 @@ type Cond interface {
 	Broadcast()
 }
 
+// RunLocked holds locker while section runs.
+func RunLocked(locker sync.Locker, section func()) {
+	if combining, isCombining := locker.(*CombiningMutex); isCombining {
+		combining.Run(section)
+		return
+	}
+	locker.Lock()
+	defer locker.Unlock()
+	section()
+}
+
 // RunUnlocked releases locker while blockingCall runs.
 func RunUnlocked(locker sync.Locker, blockingCall func()) {
 	if combining, isCombining := locker.(*CombiningMutex); isCombining {

@@ -138,11 +138,7 @@ func (f *Follower) waitForDurableMoves() {
 
 // spawn runs task in the background with the mutex held.
 func (f *Follower) spawn(task func()) {
-	f.scheduler.Go(func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		task()
-	})
+	f.scheduler.Go(func() { sched.RunLocked(f.mutex, task) })
 }
 
 func (f *Follower) sleep(duration time.Duration) {

@@ -210,9 +210,9 @@ func (o *Operations) RemoveDirectory(caller filesystem.Caller, parent filesystem
 
 // Forget implements filesystem.FileSystem.
 func (o *Operations) Forget(id filesystem.NodeID, referenceCount uint64) {
-	o.monitor.Lock()
-	defer o.monitor.Unlock()
-	if forgotten := o.nodes.Find(id); forgotten != nil && id != filesystem.RootNode {
-		o.nodes.RemoveReferences(forgotten, referenceCount)
-	}
+	o.monitor.Run(func() {
+		if forgotten := o.nodes.Find(id); forgotten != nil && id != filesystem.RootNode {
+			o.nodes.RemoveReferences(forgotten, referenceCount)
+		}
+	})
 }

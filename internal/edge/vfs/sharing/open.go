@@ -45,10 +45,13 @@ func (c *Calls) finishOpen(caller filesystem.Caller, opened target, handle files
 
 // mayBeShared takes the mutex.
 func (c *Calls) mayBeShared(id filesystem.NodeID) bool {
-	c.monitor.Lock()
-	defer c.monitor.Unlock()
-	file := c.nodes.Find(id)
-	return file != nil && c.config.Patterns.GetSetRules().MayBeShared(file.Key().Name)
+	var name string
+	c.monitor.Run(func() {
+		if file := c.nodes.Find(id); file != nil {
+			name = file.Key().Name
+		}
+	})
+	return name != "" && c.config.Patterns.GetSetRules().MayBeShared(name)
 }
 
 // Open implements filesystem.FileSystem.
