@@ -51,7 +51,8 @@ type Connection struct {
 	isAborted  atomic.Bool
 	mayPoll    bool
 	// pollDuration is how long a worker that has replied polls for the next request.
-	pollDuration time.Duration
+	pollDuration   time.Duration
+	pollResumeTime time.Time // owned by the worker that has set isPolling
 }
 
 // fileSystemFunc returns the handler of the requests of connection.

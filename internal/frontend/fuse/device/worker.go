@@ -21,7 +21,7 @@ const (
 	overheadBytes = 4096
 	// maxCopiedRequestBytes bounds the requests that move to a buffer of their own size, because a read needs a largeBuffer.
 	maxCopiedRequestBytes = 128<<10 + overheadBytes
-	maxIdleWorkerCount = 256
+	maxIdleWorkerCount    = 256
 
 	// localPollDuration covers the time in which a caller wakes up and makes its next system call.
 	localPollDuration = 300 * time.Microsecond
@@ -29,6 +29,11 @@ const (
 	remotePollDuration = 1500 * time.Microsecond
 	// A worker polls only if GOMAXPROCS is at least this, since it occupies a processor.
 	minPollingProcessorCount = 4
+	// A poll in which the thread loses its core for minPreemption has delayed any request that came meanwhile, whereas a
+	// thread that wakes up preempts others. So nobody polls for pollPauseFactor times that long, up to maxPollPause.
+	minPreemption   = time.Millisecond
+	pollPauseFactor = 100
+	maxPollPause    = time.Second
 )
 
 type largeBuffer = [MaxDataBytes + overheadBytes]byte
@@ -107,11 +112,16 @@ func (w *worker) pollForRequest() (hasRequest bool) {
 			return
 		}
 		defer w.isPolling.Store(false)
-		if unix.EpollCtl(w.readinessDescriptor, unix.EPOLL_CTL_DEL, int(descriptor), nil) != nil {
+		startTime := time.Now()
+		if startTime.Before(w.pollResumeTime) || unix.EpollCtl(w.readinessDescriptor, unix.EPOLL_CTL_DEL, int(descriptor), nil) != nil {
 			return
 		}
-		for startTime := time.Now(); !hasRequest && time.Since(startTime) < w.pollDuration; {
+		for elapsed := time.Duration(0); !hasRequest && elapsed < w.pollDuration; {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may be waiting for this core
+			previous := elapsed
+			if elapsed = time.Since(startTime); elapsed-previous >= minPreemption {
+				w.pollResumeTime = startTime.Add(elapsed + min(pollPauseFactor*(elapsed-previous), maxPollPause))
+			}
 			hasRequest = w.readRequest(descriptor) == nil
 		}
 		for err := w.addToReadiness(int(descriptor)); err != nil; err = w.addToReadiness(int(descriptor)) {
