@@ -43,15 +43,14 @@ func (v LeaseView) ScanLeases(directoryID string, visit func(namespace.Key, leas
 // ListGrants returns the leases of holder, without entries.
 func (v LeaseView) ListGrants(holder lease.Holder) []*api.Grant {
 	var grants []*api.Grant
-	position := v.GetFeedPosition()
-	for _, key := range v.ListHeldKeys(holder, "") {
-		grant := &api.Grant{Key: key.Encode()}
-		grants = append(grants, grant)
-		held := getRecord[api.LeaseRecord](v.View, joinKey(prefixLease, key))
-		grant.Fence, grant.FormerFence = held.GetFence(), held.GetFormerFence()
+	keys, position := v.ListHeldKeys(holder, ""), v.GetFeedPosition()
+	for index, held := range v.readLeaseRecords(keys) {
+		key := keys[index]
+		grant := &api.Grant{Key: key.Encode(), Fence: held.GetFence(), FormerFence: held.GetFormerFence()}
 		if key.Name == "" {
 			grant.Exclusions, grant.FeedPosition = v.listExclusions(key.DirectoryID, held.Fence), position
 		}
+		grants = append(grants, grant)
 	}
 	return grants
 }
@@ -68,6 +67,29 @@ func (v LeaseView) ListHeldKeys(holder lease.Holder, directoryID string) (keys [
 		return true
 	})
 	return keys
+}
+
+// readLeaseRecords returns the record of each of keys, which are in the store's order, or nil if there is none.
+// An office's leases are mostly adjacent, and a step of a scan takes a tenth of the time of a Get.
+func (v LeaseView) readLeaseRecords(keys []namespace.Key) []*api.LeaseRecord {
+	const maxSkippedCount = 16
+	records, storedKeys := make([]*api.LeaseRecord, len(keys)), make([]string, len(keys))
+	for index, key := range keys {
+		storedKeys[index] = joinKey(prefixLease, key)
+	}
+	for index := 0; index < len(keys); {
+		startIndex, skippedCount := index, 0
+		v.reader.Scan(storedKeys[index], kv.ComputePrefixEnd(prefixLease), func(key string, value []byte) bool {
+			for skippedCount++; index < len(keys) && storedKeys[index] <= key; index++ {
+				if storedKeys[index] == key {
+					records[index], skippedCount = decodeRecord[api.LeaseRecord](key, value), 0
+				}
+			}
+			return index < len(keys) && skippedCount < maxSkippedCount
+		})
+		index = max(index, startIndex+1)
+	}
+	return records
 }
 
 // ListHeldDirectories returns the IDs of the directories in which holder has a lease.
