@@ -109,13 +109,7 @@ func Load(store replica.Store, now time.Duration) (table *Table, releases []*api
 		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
 		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]releaseState{}, transient: map[namespace.Key]*Lease{},
 	}
-	replica.ScanPrefix(store, heldPrefix, func(record replica.Record) {
-		held := replica.Decode[api.HeldLease](record)
-		table.index(&Lease{
-			Ref: DecodeRef(held), IsShared: held.GetShared(), IsImplicit: held.GetImplicit(), FeedPosition: held.GetFeedPosition(), UseTime: now,
-			IsTransient: held.GetTransient(),
-		})
-	})
+	table.loadLeases(now)
 	replica.ScanPrefix(store, excludedPrefix, func(record replica.Record) {
 		directoryID, name, _ := strings.Cut(strings.TrimPrefix(record.Key, excludedPrefix), "/")
 		setNested(table.exclusions, directoryID, name, true)
@@ -194,6 +188,22 @@ func (t *Table) LeasedDirectories(yield func(string) bool) { maps.Keys(t.nameLea
 // ListDirectoryLeases returns the directory leases in key order.
 func (t *Table) ListDirectoryLeases() []*Lease {
 	return slices.SortedFunc(maps.Values(t.directoryLeases), compareLeases)
+}
+
+// SelectInDirectories returns, in key order, the leases of the directories for which isSelected is true.
+func (t *Table) SelectInDirectories(isSelected func(directoryID string) bool) (selected []*Lease) {
+	for directoryID, held := range t.directoryLeases {
+		if isSelected(directoryID) {
+			selected = append(selected, held)
+		}
+	}
+	for directoryID, byName := range t.nameLeases {
+		if isSelected(directoryID) {
+			selected = slices.AppendSeq(selected, maps.Values(byName))
+		}
+	}
+	slices.SortFunc(selected, compareLeases)
+	return selected
 }
 
 // Select scans the whole table, and returns the leases for which isSelected is true in key order.
@@ -360,14 +370,7 @@ func (t *Table) DropUnlisted(grants []*api.Grant, isListed func(directoryID stri
 			t.store.Apply(t.markLost(released))
 		}
 	}
-	listed := slices.DeleteFunc(t.ListDirectoryLeases(), func(held *Lease) bool { return !isListed(held.Key.DirectoryID) })
-	for directoryID := range t.LeasedDirectories {
-		if isListed(directoryID) {
-			listed = append(listed, t.ListNameLeases(directoryID)...)
-		}
-	}
-	slices.SortFunc(listed, compareLeases)
-	for _, held := range listed {
+	for _, held := range t.SelectInDirectories(isListed) {
 		isHeld, isMentioned := isGranted[held.Ref]
 		if !isMentioned && held.IsImplicit {
 			isHeld = isGranted[Ref{held.Key.Directory(), held.Fence}]

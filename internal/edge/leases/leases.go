@@ -283,8 +283,11 @@ func (m *Manager) GuardInheritedSaves() {
 	for record := range m.log.Records {
 		uids[record.Mutation.GetUser().GetUid()] = true
 	}
+	if len(uids) == 0 {
+		return
+	}
 	for _, held := range m.leaseTable.Select(func(held *leaseclient.Lease) bool {
-		return len(uids) > 0 && (filesystem.IsLockDirectoryID(held.Key.DirectoryID) || m.config.Patterns.IsMutex(held.Key.Name))
+		return filesystem.IsLockDirectoryID(held.Key.DirectoryID) || m.config.Patterns.IsMutex(held.Key.Name)
 	}) {
 		held.GuardSaves(slices.Sorted(maps.Keys(uids)), m.monitor.Now())
 	}

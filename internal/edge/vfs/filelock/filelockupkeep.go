@@ -97,7 +97,7 @@ func (l *Locks) FindUnorderedUser(fileID string) *api.User {
 // and their leases stay only until its saves have committed.
 func (l *Locks) ReturnInheritedLockLeases() {
 	l.leases.GuardInheritedSaves()
-	inherited := l.leaseTable.Select(func(held *leaseclient.Lease) bool { return filesystem.IsLockDirectoryID(held.Key.DirectoryID) })
+	inherited := l.leaseTable.SelectInDirectories(filesystem.IsLockDirectoryID)
 	if len(inherited) == 0 {
 		return
 	}

@@ -63,7 +63,7 @@ func (r *Renewer) reclaimLeases(shard *hubsession.Shard, opened *api.OpenSession
 		isListed[leaseclient.DecodeRef(grant)] = true
 	}
 	needed := r.leases.ListReleased(shard, true) // their commits come first
-	for _, held := range r.leaseTable.Select(func(held *leaseclient.Lease) bool { return r.hub.GetShard(held.Key.DirectoryID) == shard }) {
+	for _, held := range r.leaseTable.SelectInDirectories(func(directoryID string) bool { return r.hub.GetShard(directoryID) == shard }) {
 		needed = append(needed, held.Ref)
 	}
 	var missing []*api.ReclaimedLease
