@@ -34,6 +34,7 @@ type adapter struct {
 	ranges         *rangeLockManager
 	sharedMemories *sharedMemoryTable
 	caches         *cacheTracker
+	pruner         *pruner
 	smbd           *smbd.Observer
 	breaker        *clientcache.Breaker // nil if the mount is not exported
 }
@@ -42,7 +43,7 @@ func newAdapter(config Config, connection *device.Connection) *adapter {
 	fileSystem, clients := &placeholderFileSystem{FileSystem: overlay.New(config.FileSystem, config.Hub)}, newClientTable()
 	a := &adapter{
 		RawFileSystem: gofuse.NewDefaultRawFileSystem(), fileSystem: fileSystem, connection: connection,
-		adminSocket: config.AdminSocket, isCached: config.IsCached, smbd: smbd.NewObserver(),
+		adminSocket: config.AdminSocket, isCached: config.IsCached, smbd: smbd.NewObserver(), pruner: newPruner(connection),
 	}
 	if config.Samba != nil {
 		a.breaker = clientcache.NewBreaker(config.Samba, config.CacheControl, config.Logger)

@@ -245,6 +245,7 @@ func (a *adapter) Release(_ <-chan struct{}, in *gofuse.ReleaseIn) {
 	}
 	a.fileSystem.Release(file.handle)
 	file.releaseMachine()
+	a.pruner.recordUse(in.NodeId)
 }
 
 func (a *adapter) GetLk(cancel <-chan struct{}, in *gofuse.LkIn, out *gofuse.LkOut) gofuse.Status {

@@ -110,6 +110,7 @@ func Mount(config Config) (*Server, error) {
 		defer server.adapter.requests.clients.close()
 		connection.Serve()
 	}()
+	go server.adapter.pruner.runPruning()
 	if directory != mountPoint {
 		if err := exposeMount(mountPoint); err != nil {
 			return nil, fmt.Errorf("mount %s: %w", mountPoint, err)

@@ -6,6 +6,7 @@ import (
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/frontend/fuse/overlay"
 	"leasefs/internal/frontend/fuse/procinfo"
@@ -23,7 +24,9 @@ func (a *adapter) replyWithEntry(origin request, name string, attributes filesys
 // fillEntry lets the kernel cache a name under its stored spelling only, because the kernel would take
 // another spelling for another name, which outlives an unlink.
 func (a *adapter) fillEntry(attributes filesystem.Attributes, name string, out *gofuse.EntryOut) {
-	a.restarts.dropFormerEntry(attributes)
+	if a.restarts.dropFormerEntry(attributes); attributes.Inode.GetKind() != api.Kind_KIND_DIRECTORY {
+		a.pruner.recordUse(uint64(attributes.Node))
+	}
 	out.NodeId, out.Attr = uint64(attributes.Node), a.convertAttributes(attributes)
 	out.SetAttrTimeout(a.selectAttributeTimeout(attributes))
 	if name == attributes.Inode.GetName() && !attributes.IsUncacheable && !a.breaker.NeedsLookups(attributes.Parent, name, out.Ino) {

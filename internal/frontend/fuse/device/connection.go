@@ -18,6 +18,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -41,6 +42,7 @@ type Connection struct {
 	decoder             *gofuse.ProtocolServer
 	logger              *slog.Logger
 	kernelFlags         uint64
+	kernelMinorVersion  atomic.Uint32 // of the protocol
 
 	workers sync.WaitGroup
 	// waitSignal passes the duty of waiting for the device to an idle worker.
@@ -139,6 +141,23 @@ func (c *Connection) InvalidateName(parent uint64, name string) {
 	binary.NativeEndian.PutUint64(message[outHeaderBytes:], parent)
 	binary.NativeEndian.PutUint32(message[outHeaderBytes+8:], uint32(len(name)))
 	c.writeMessage(message)
+}
+
+// CanPrune reports whether the kernel has protocol 7.45, which came with Linux 6.18.
+func (c *Connection) CanPrune() bool { return c.kernelMinorVersion.Load() >= 45 }
+
+// PruneNodes makes the kernel forget those of nodes that are not in use, if CanPrune.
+func (c *Connection) PruneNodes(nodes []uint64) {
+	const maxNodeCount, pruneHeaderBytes = 512, 16
+	if !c.CanPrune() {
+		return
+	}
+	for batch := range slices.Chunk(nodes, maxNodeCount) {
+		message, _ := binary.Append(make([]byte, outHeaderBytes+pruneHeaderBytes), binary.NativeEndian, batch) // fails only for a type of variable size
+		putOutHeader(message, gofuse.NOTIFY_PRUNE, 0)
+		binary.NativeEndian.PutUint32(message[outHeaderBytes:], uint32(len(batch)))
+		c.writeMessage(message)
+	}
 }
 
 func (c *Connection) invalidateInode(node, offset uint64) {

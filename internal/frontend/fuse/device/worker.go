@@ -158,6 +158,7 @@ func (w *worker) readRequest(descriptor uintptr) error {
 	// The kernel sends INIT first, so no other worker exists yet.
 	if request := (*gofuse.InitIn)(unsafe.Pointer(&w.request[0])); request.Opcode == opcodeInit {
 		w.kernelFlags = request.Flags64()
+		w.kernelMinorVersion.Store(request.Minor)
 	}
 	return nil
 }
