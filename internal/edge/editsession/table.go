@@ -101,10 +101,8 @@ func (s *Session) listNameSelectors() []Selector {
 	return selectors
 }
 
-// listStateSelectors is inlined, so its result stays on the caller's stack.
-func (s *Session) listStateSelectors() []Selector {
-	return s.appendStateSelectors(make([]Selector, 0, 4))
-}
+// typicalStateSelectorCount sizes a slice that stays on the stack. A function that returned it would not be inlined into Table.
+const typicalStateSelectorCount = 4
 
 func (s *Session) appendStateSelectors(selectors []Selector) []Selector {
 	if s.Role != Document {
@@ -145,7 +143,7 @@ func (t *Table[V]) Get(key namespace.Key) V { return t.values[key] }
 func (t *Table[V]) Put(session *Session, value V) {
 	t.values[session.Key] = value
 	session.entries.byName = t.replaceEntries(session.entries.byName, session.listNameSelectors(), value)
-	session.entries.byState = t.replaceEntries(session.entries.byState, session.listStateSelectors(), value)
+	session.entries.byState = t.replaceEntries(session.entries.byState, session.appendStateSelectors(make([]Selector, 0, typicalStateSelectorCount)), value)
 }
 
 // Remove drops session.
@@ -161,7 +159,7 @@ func (t *Table[V]) Remove(session *Session) {
 func (t *Table[V]) Step(session *Session, event Event) (effects []Effect) {
 	if len(session.entries.byName) > 0 {
 		session.State, effects = Step(session.State, event)
-		session.entries.byState = t.replaceEntries(session.entries.byState, session.listStateSelectors(), t.values[session.Key])
+		session.entries.byState = t.replaceEntries(session.entries.byState, session.appendStateSelectors(make([]Selector, 0, typicalStateSelectorCount)), t.values[session.Key])
 	}
 	return effects
 }

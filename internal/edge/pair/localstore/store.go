@@ -13,6 +13,7 @@
 package localstore
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -104,11 +105,13 @@ func (s *Store) AppendBatch(writer uint64, records []replica.Record, raisesRank 
 	if raisesRank {
 		s.state.Rank = s.state.GetRank().WithPosition(stamp.GetPosition())
 	}
-	batch := make([]*api.PairRecord, len(records))
+	batch, messages := make([]*api.PairRecord, len(records)), make([]api.PairRecord, len(records))
 	for index, record := range records {
-		batch[index] = &api.PairRecord{Key: []byte(record.Key), Delete: true, End: []byte(record.End)}
-		if !record.Delete {
-			batch[index] = &api.PairRecord{Key: []byte(record.Key), Value: record.Value, Draft: record.Draft, Stamp: stamp}
+		batch[index] = &messages[index]
+		if batch[index].Key = []byte(record.Key); record.Delete {
+			batch[index].Delete, batch[index].End = true, []byte(record.End)
+		} else {
+			batch[index].Value, batch[index].Draft, batch[index].Stamp = record.Value, record.Draft, stamp
 		}
 		if record.KeepsStamp {
 			if former := s.records.ReadRecord(record.Key); former != nil {
@@ -118,8 +121,8 @@ func (s *Store) AppendBatch(writer uint64, records []replica.Record, raisesRank 
 	}
 	s.applyWrites(s.records.StageRecords(batch))
 	for _, record := range batch {
-		if current := s.records.GetDraft(string(record.GetKey())); record.GetDraft() != nil && current != nil {
-			record.Draft = current // a stream.Sender compares drafts by address
+		if record.GetDraft() != nil { // a stream.Sender compares drafts by address
+			record.Draft = cmp.Or(s.records.GetDraft(string(record.GetKey())), record.GetDraft())
 		}
 	}
 	return batch

@@ -172,8 +172,8 @@ func (s *Set) decodeRecord(key string, stampedValue []byte) *api.PairRecord {
 func (s *Set) StageRecords(records []*api.PairRecord) []kv.Write {
 	writes := make([]kv.Write, 0, len(records)+1)
 	for _, record := range records {
-		key := string(record.GetKey())
-		write := kv.Write{Key: s.formatValueKey(key), Delete: record.GetDelete()}
+		write := kv.Write{Key: s.formatValueKey(string(record.GetKey())), Delete: record.GetDelete()}
+		key := write.Key[len(write.Key)-len(record.GetKey()):]
 		if write.Delete && len(record.GetEnd()) > 0 {
 			write.End = s.formatValueKey(string(record.GetEnd()))
 			writes = append(writes, write)

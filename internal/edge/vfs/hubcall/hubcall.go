@@ -99,6 +99,9 @@ func (c *Caller) waitAndProbe(op *call.Operation, shard *hubsession.Shard, cond 
 
 // WaitInTask is WaitUntil for a change in this office, in a task or a step that no signal may interrupt.
 func (c *Caller) WaitInTask(isDone func() bool) error {
+	if !c.monitor.IsClosed() && isDone() {
+		return nil
+	}
 	return c.WaitUntil(&call.Operation{}, nil, c.monitor.Changed(), isDone)
 }
 
