@@ -132,3 +132,21 @@ func TestRenameWithoutAStandbyConfirmsItsLeasesOnce(t *testing.T) {
 		require.Less(t, duration, 2*roundTrip)
 	})
 }
+
+func TestSMBCloseSurvivesAFailoverBeforeTheNextFsync(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		pair := &laggingPair{office: f.leeds, prefix: replica.PrefixSave}
+		f.leeds.restartWith(pair)
+		editor := f.leeds.as(1)
+		editor.caller.IsRemote = true
+		editor.write("plan.dwg", "base")
+		f.waitUntilConverged()
+		editor.close(editor.openPlan(forWriting))
+		f.world.Sleep(time.Millisecond)
+		pair.failOver()
+		f.world.Sleep(10 * time.Second)
+		_, err := f.perth.as(2).tryOpen("plan.dwg", forWriting)
+		require.NoError(t, err)
+	})
+}

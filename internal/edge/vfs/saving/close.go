@@ -166,6 +166,7 @@ func (s *Saver) Release(id filesystem.HandleID) {
 			s.flushes.ReleaseEmptiedVersion(released)
 			released.RemoveWriter()
 			s.lifecycle.DetachHandle(released)
+			s.replicateClose(released)
 			s.monitor.Changed().Broadcast()
 		}
 		s.opens.RemoveHandle(released)
@@ -173,6 +174,14 @@ func (s *Saver) Release(id filesystem.HandleID) {
 		s.nodes.RemoveHandleReference(closed)
 		return nil
 	})
+}
+
+// replicateClose sends the standby the end of an SMB client's handle on a document, without waiting for the next fsync.
+// The close has already returned, and a standby that lacks its record would keep the document locked for a term.
+func (s *Saver) replicateClose(released *opens.Handle) {
+	if edited := s.edits.GetSession(released.Node().Key()); released.IsRemote() && edited != nil && !edited.State().IsAuxiliary() {
+		s.config.Scheduler.Go(func() { _ = s.primaryTerm.Confirm(replica.ClockReading{}, 0) }) // without a standby it has no effect
+	}
 }
 
 // Abandon implements filesystem.FileSystem.
