@@ -1,35 +1,79 @@
 package leaseclient
 
 import (
+	"maps"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"leasefs/api"
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/replica"
 	"leasefs/internal/net/wire"
+	"leasefs/internal/storage/kv"
 )
 
-// A takeover waits for this file's work, which is proportional to the number of leases.
+// PartCount is the number of parts that LoadPart can read in parallel.
+const PartCount = 8
 
-// loadLeases indexes the stored leases. Those of a directory are adjacent, and share one copy of its ID.
-func (t *Table) loadLeases(now time.Duration) {
+// partBounds divides the stored leases evenly, by the first character of their directories' IDs.
+var partBounds = [PartCount + 1]string{
+	heldPrefix, heldPrefix + "4", heldPrefix + "8", heldPrefix + "c", heldPrefix + "g", heldPrefix + "m", heldPrefix + "r", heldPrefix + "w",
+	kv.ComputePrefixEnd(heldPrefix),
+}
+
+// Part has the leases of some directories.
+type Part struct{ table *Table }
+
+func newTable(store replica.Store) *Table {
+	return &Table{
+		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
+		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]releaseState{}, transient: map[namespace.Key]*Lease{},
+	}
+}
+
+// Load returns the table in store, whose leases parts has, and the releases that the hub has not acknowledged.
+func Load(store replica.Store, parts [PartCount]Part) (table *Table, releases []*api.LeaseRelease) {
+	table = newTable(store)
+	for _, part := range parts {
+		maps.Copy(table.nameLeases, part.table.nameLeases)
+		maps.Copy(table.directoryLeases, part.table.directoryLeases)
+		maps.Copy(table.transient, part.table.transient)
+		table.leaseCount += part.table.leaseCount
+	}
+	replica.ScanPrefix(store, excludedPrefix, func(record replica.Record) {
+		directoryID, name, _ := strings.Cut(strings.TrimPrefix(record.Key, excludedPrefix), "/")
+		setNested(table.exclusions, directoryID, name, true)
+	})
+	replica.ScanPrefix(store, releasedPrefix, func(record replica.Record) {
+		release := replica.Decode[api.LeaseRelease](record)
+		setNested(table.released, release.GetKey().GetDirectoryId(), DecodeRef(release), getReleaseState(release))
+		releases = append(releases, release)
+	})
+	return table, releases
+}
+
+// LoadPart reads the part at index. The leases of a directory are adjacent, and share one copy of its ID.
+func LoadPart(store replica.Store, index int, now time.Duration) Part {
+	table := newTable(store)
 	var stored api.HeldLease
 	var directoryID string
 	var leases []*Lease // of directoryID
-	replica.ScanPrefix(t.store, heldPrefix, func(record replica.Record) {
+	store.Scan(partBounds[index], partBounds[index+1], func(record replica.Record) bool {
 		nextID, name, _ := strings.Cut(record.Key[len(heldPrefix):], "/")
 		if nextID != directoryID {
-			t.indexDirectory(leases)
+			table.indexDirectory(leases)
 			directoryID, leases = strings.Clone(nextID), leases[:0]
 		}
 		wire.MustUnmarshal(record.Key, skipKeyField(record.Value), &stored)
 		held := &Lease{IsShared: stored.GetShared(), IsImplicit: stored.GetImplicit(), IsTransient: stored.GetTransient(), FeedPosition: stored.GetFeedPosition(), UseTime: now}
 		held.Key.DirectoryID, held.Key.Name, held.Fence = directoryID, strings.Clone(name), stored.GetFence()
 		leases = append(leases, held)
+		return true
 	})
-	t.indexDirectory(leases)
+	table.indexDirectory(leases)
+	return Part{table}
 }
 
 // skipKeyField returns an encoded api.HeldLease without its leading key, which the key of its record has too.

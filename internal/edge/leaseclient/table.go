@@ -1,7 +1,7 @@
 // Package leaseclient is an office's side of the lease protocol: the leases that it holds, the fences that it has
 // released, and the term of each shard's lease session.
 //
-// It reads no clock and calls no other node. It reads its store only in Load. The caller serializes all calls.
+// It reads no clock and calls no other node. It reads its store only in Load and LoadPart. The caller serializes all calls.
 //
 // Invariants:
 //   - A released fence is recorded in the same batch that drops its lease, and stays recorded until the hub
@@ -20,7 +20,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"leasefs/api"
@@ -101,25 +100,6 @@ type Table struct {
 	transient       map[namespace.Key]*Lease
 	exclusions      map[string]map[string]bool      // by directory ID, then name
 	released        map[string]map[Ref]releaseState // by directory ID
-}
-
-// Load returns the table in store, and the releases that the hub has not acknowledged.
-func Load(store replica.Store, now time.Duration) (table *Table, releases []*api.LeaseRelease) {
-	table = &Table{
-		store: store, nameLeases: map[string]map[string]*Lease{}, directoryLeases: map[string]*Lease{},
-		exclusions: map[string]map[string]bool{}, released: map[string]map[Ref]releaseState{}, transient: map[namespace.Key]*Lease{},
-	}
-	table.loadLeases(now)
-	replica.ScanPrefix(store, excludedPrefix, func(record replica.Record) {
-		directoryID, name, _ := strings.Cut(strings.TrimPrefix(record.Key, excludedPrefix), "/")
-		setNested(table.exclusions, directoryID, name, true)
-	})
-	replica.ScanPrefix(store, releasedPrefix, func(record replica.Record) {
-		release := replica.Decode[api.LeaseRelease](record)
-		setNested(table.released, release.GetKey().GetDirectoryId(), DecodeRef(release), getReleaseState(release))
-		releases = append(releases, release)
-	})
-	return table, releases
 }
 
 // Len returns the number of name leases and directory leases.

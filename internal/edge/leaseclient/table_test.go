@@ -13,15 +13,23 @@ import (
 	"leasefs/internal/edge/replica/replicatest"
 )
 
+func loadTable(store *replicatest.Store) (*Table, []*api.LeaseRelease) {
+	var parts [PartCount]Part
+	for index := range parts {
+		parts[index] = LoadPart(store, index, 0)
+	}
+	return Load(store, parts)
+}
+
 func drawRef(t *rapid.T, names ...string) Ref {
-	key := namespace.Key{DirectoryID: rapid.SampledFrom([]string{"d1", "d2"}).Draw(t, "directory"), Name: rapid.SampledFrom(names).Draw(t, "name")}
+	key := namespace.Key{DirectoryID: rapid.SampledFrom([]string{"d1", "d2", "w"}).Draw(t, "directory"), Name: rapid.SampledFrom(names).Draw(t, "name")}
 	return Ref{key, rapid.Uint64Range(1, 3).Draw(t, "fence")}
 }
 
 func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store := &replicatest.Store{}
-		table, pending := Load(store, 0)
+		table, pending := loadTable(store)
 		t.Repeat(map[string]func(*rapid.T){
 			"grant name": func(t *rapid.T) {
 				table.AddNameLease(&Lease{Ref: drawRef(t, "a", "b"), IsImplicit: rapid.Bool().Draw(t, "implicit")})
@@ -57,7 +65,7 @@ func TestLoadedTableEqualsTheTableInMemory(t *testing.T) {
 				pending = nil
 			},
 			"": func(t *rapid.T) {
-				loaded, releases := Load(store, 0)
+				loaded, releases := loadTable(store)
 				require.Equal(t, table, loaded)
 				require.Len(t, releases, len(pending))
 			},
@@ -75,7 +83,7 @@ func TestDelayedRenewalExtendsNothing(t *testing.T) {
 }
 
 func TestDirectoryLeaseKeepsANameWhoseReleaseFollowsACommit(t *testing.T) {
-	table, _ := Load(&replicatest.Store{}, 0)
+	table, _ := loadTable(&replicatest.Store{})
 	directory := Ref{namespace.Key{DirectoryID: "d"}, 7}
 	table.AddDirectoryLease(&api.Grant{Key: directory.Key.Encode(), Fence: directory.Fence}, nil, 0)
 	table.ReleaseAfter([]*api.CommitRef{{OperationId: "o"}}, Ref{namespace.Key{DirectoryID: "d", Name: "sent"}, 7})

@@ -16,6 +16,7 @@ import (
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/kernelcompat"
+	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/outbox"
@@ -77,6 +78,22 @@ func New(config Config) (*FileSystem, error) {
 		return nil, err
 	}
 	return startComponents(&config, shardCount, isBeforeVersion4), nil
+}
+
+// loadLeaseParts blocks. It uses several tasks, because a takeover waits for it.
+func loadLeaseParts(store replica.Store, waitLoop *monitor.Monitor) (parts [leaseclient.PartCount]leaseclient.Part) {
+	partLoaded, pendingCount, now := waitLoop.NewCondition(), len(parts), waitLoop.Now()
+	for index := range parts {
+		waitLoop.Spawn(func() {
+			waitLoop.ReleaseMutexDuring(func() { parts[index] = leaseclient.LoadPart(store, index, now) })
+			pendingCount--
+			partLoaded.Broadcast()
+		})
+	}
+	for pendingCount > 0 {
+		partLoaded.Wait()
+	}
+	return parts
 }
 
 // Close stops the file system and closes its files. Tasks that wait for the hub end when their call does.

@@ -63,12 +63,12 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	waitLoop.Lock()
 	defer waitLoop.Unlock()
 
+	leaseTable, unsentReleases := leaseclient.Load(primaryTerm, loadLeaseParts(primaryTerm, waitLoop))
 	entries, log := catalog.New(primaryTerm, shardCount), oplog.Load(primaryTerm, waitLoop.Now())
 	if isBeforeVersion4 {
 		log.ForgetDiscardedMembers(func(key namespace.Key) bool { return entries.Get(key).GetInode() != nil })
 	}
 	fileSets := fileset.Load(primaryTerm, shardCount, log.GetNextSequence())
-	leaseTable, unsentReleases := leaseclient.Load(primaryTerm, waitLoop.Now())
 	hints, dispatcher := &idletime.Tracker{}, committer.NewDispatcher(log, shardCount)
 
 	nodeTable := nodes.New(config, primaryTerm, waitLoop)
