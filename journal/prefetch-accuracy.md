@@ -48,6 +48,23 @@ own files it has. Files that the office has written or read are no longer charge
 
 At 250 ms prefetch then had 20 MB pending at all times, on a link that was a third busy. With downloads as datagrams it ran at 47 Mbit/s, and a trace of two offices showed no throttling.
 
+## A cache that is too small
+
+With 200 offices, 1 MB files and caches of 75% of the working set, 205 GB were downloaded for 44 GB of unseen bytes. I suspected that prefetch was thrashing the caches. The trace says otherwise:
+
+| GB | Cause |
+|---|---|
+| 74 | First opens of the office's own files, which had been evicted: 55,072 of 89,527, and nearly all after three minutes |
+| 44 | Unseen files |
+| 9 | Files that were opened again; 3.4% of those opens missed |
+| About 25 | The change feed. With 4 offices, one without opens received 825 bytes for each write-open elsewhere. |
+| About 53 | Not measured: prefetch, which a full cache limits to an eighth of its size, headers, retransmissions, and 150 s in which the hub was overloaded |
+
+The tree has only files that will be opened. So each new chunk evicts a file that is still to be read, whose download evicts the next. Only a cache that drops what was just read would do better,
+and no real office wants that. Three offices with 400 MiB each downloaded 1.0 GB, and the opens that missed were 1.1 GB by the same estimate. The report counts those bytes as wasted, and their time as wait.
+
+That eighth also stopped a plan that was always right, and in the long run every cache is full. A guess that is read now refunds it. I did not time that change.
+
 ## Planning cost
 
 Each plan decoded every entry of the office's projects, once a second, which was 9% of a primary's CPU time. It now keeps the listings for a minute, and rereads a directory that another office has changed.

@@ -55,15 +55,16 @@ func (a *Allowance) NoteOpen(key namespace.Key, size uint64) {
 	}
 }
 
-// NoteRead follows a read of byteCount bytes. Those of a file count once.
-func (a *Allowance) NoteRead(key namespace.Key, byteCount uint64) {
+// NoteRead follows a read of byteCount bytes. Those of a file count once. It returns how many were guessed.
+func (a *Allowance) NoteRead(key namespace.Key, byteCount uint64) (hitBytes uint64) {
 	if byteCount = min(byteCount, a.unreadBytes[key]); byteCount > 0 {
 		a.unreadBytes[key] -= byteCount
-		hitBytes := a.Refund(key, byteCount)
+		hitBytes = a.Refund(key, byteCount)
 		a.hitBytes += hitBytes
 		earnedBytes := int64(hitFactor*hitBytes + (byteCount-hitBytes)/missDivisor)
 		a.balanceBytes, a.earnedBytes = a.balanceBytes+earnedBytes, a.earnedBytes+earnedBytes
 	}
+	return hitBytes
 }
 
 // HitBytes returns the guessed bytes that have ever been read.

@@ -2,7 +2,7 @@ package prefetch
 
 import "time"
 
-// Once the cache is full, fetches displace at most 1/displacementDivisor of it in each displacementPeriod. That is
+// Once the cache is full, unread fetches displace at most 1/displacementDivisor of it in each displacementPeriod. That is
 // half of the least that it keeps for chunks that were used once, so they do not reach those that were used twice.
 const (
 	displacementDivisor = 8
@@ -43,7 +43,14 @@ func (b *Budget) FinishFetch(size, fetchedBytes uint64, wallTime int64) bool {
 	if b.PendingBytes -= size; b.FreeBytes > 0 || fetchedBytes == 0 {
 		return false
 	}
-	cost := displacementDivisor * min(float64(fetchedBytes)/float64(max(b.CapacityBytes, 1)), 1)
-	b.RefillTime = wallTime + int64((b.measureDebt(wallTime)+cost)*float64(displacementPeriod))
+	b.addDebt(float64(fetchedBytes), wallTime)
 	return true
+}
+
+// NoteHit refunds fetched bytes that have been read, because the reader would have displaced as much.
+func (b *Budget) NoteHit(byteCount uint64, wallTime int64) { b.addDebt(-float64(byteCount), wallTime) }
+
+func (b *Budget) addDebt(byteCount float64, wallTime int64) {
+	cost := displacementDivisor * min(byteCount/float64(max(b.CapacityBytes, 1)), 1)
+	b.RefillTime = wallTime + int64(max(b.measureDebt(wallTime)+cost, 0)*float64(displacementPeriod))
 }

@@ -130,7 +130,9 @@ func (p *Prefetcher) NoteOpen(op *call.Operation, opened *nodes.Node) {
 
 // NoteReadEnd follows a read of byteCount bytes.
 func (p *Prefetcher) NoteReadEnd(reader *opens.Handle, byteCount int) {
-	p.projects.allowance.NoteRead(reader.Node().Key(), uint64(byteCount))
+	if hitBytes := p.projects.allowance.NoteRead(reader.Node().Key(), uint64(byteCount)); hitBytes > 0 {
+		p.projects.budget.NoteHit(hitBytes, p.monitor.ReadWallTime())
+	}
 	p.noteActivity(NewRunKey(reader.UID(), reader.Client(), reader.IsRemote()), reader.Node().Key())
 }
 
