@@ -224,7 +224,20 @@ A primary that has done no work has 45 MB resident. An idle office sends 610 and
 
 ## Peers
 
-Times are in seconds: the median and (range) of five runs on five virtual machines with 8 AMD EPYC cores. Each run gives the median of
+At `546b482`, the medians of three samples in one run with `--seed 71`, on an idle virtual machine with 8 cores:
+
+| Milliseconds | leasefs mount | leasefs over SMB | Central Samba 4.17 | rclone 1.73 |
+|---|---|---|---|---|
+| Repeat write-open | 1.9 | 3.4 | 102 | 0.8 |
+| Write-open after the other office's edit | 112 | 109 | 102 | 208 |
+| The same, until 1 MB is read | 113 | 114 | 466 | 473 |
+| Edit cycle, 1 MB | 19 | 36 | 1,960 | 739 |
+| Edit cycle, 20 MB | 57 | 160 | 12,029 | 936 |
+| Hand-off, 200 MB | 1,824 | 3,318 | 106,091 | 73,641 |
+| Consecutive edit cycles of 1 MB during a 300 MB upload | 17 | 35 | 2,606 | 12 (slowest 3,355) |
+| The same, 7 s apart | 18 | 40 | 2,551 | 3,243 |
+
+The rest of this section is older. Times are in seconds: the median and (range) of five runs on five virtual machines with 8 AMD EPYC cores. Each run gives the median of
 three samples. The four systems share the machine's cores and disk.
 
 | | leasefs mount | leasefs over SMB | Central Samba 4.17 | rclone mount on S3 | Samba / leasefs mount | Target |
