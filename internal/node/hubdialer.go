@@ -34,9 +34,12 @@ type hubConn struct {
 	rotation uint64
 }
 
+// rotateAddresses also rotates the addresses after the first, so that a failed node's connections spread over all the others.
 func rotateAddresses(addresses []string, rotation uint64) []string {
-	firstIndex := rotation % uint64(len(addresses))
-	return slices.Concat(addresses[firstIndex:], addresses[:firstIndex])
+	count := uint64(len(addresses))
+	rotated := slices.Concat(addresses[rotation%count:], addresses[:rotation%count])
+	secondIndex := 1 + rotation/count%max(1, count-1)
+	return slices.Concat(rotated[:1], rotated[secondIndex:], rotated[1:secondIndex])
 }
 
 // listHubAddresses adds the addresses of a changed list to the configured ones, which stay because they

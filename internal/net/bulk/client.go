@@ -5,7 +5,8 @@
 // knows no priorities and control messages wait in it too. Each attempt of a transfer is one stream on one of several connections.
 //
 // Invariant: a call returns packstore.ErrUnavailable when the hub has sent nothing to any call for
-// stallTimeout, or when its own attempts have failed for that long. Waiting behind other transfers, here or
+// stallTimeout, or when its own attempts have failed for that long. While the control connection works, silence and
+// replaced connections get overloadTimeout. Waiting behind other transfers, here or
 // at the hub, is not a stall.
 // A download fails at once during an outage that has already lasted that long.
 package bulk
@@ -35,7 +36,9 @@ import (
 const ConnectionCount = 16
 
 const (
-	stallTimeout       = 4 * time.Second
+	stallTimeout = 4 * time.Second
+	// overloadTimeout replaces stallTimeout while the control connection works, because the hub is then only slow.
+	overloadTimeout    = 30 * time.Second
 	stallCheckInterval = 250 * time.Millisecond
 	// openTimeout bounds the wait for a connection that is reconnecting, before another is tried.
 	openTimeout     = 500 * time.Millisecond
@@ -44,8 +47,9 @@ const (
 )
 
 var (
-	errClosed  = fmt.Errorf("%w: the client is closed", packstore.ErrUnavailable)
-	errStalled = fmt.Errorf("%w: no response for %s", packstore.ErrUnavailable, stallTimeout)
+	errClosed         = fmt.Errorf("%w: the client is closed", packstore.ErrUnavailable)
+	errConnectionLost = errors.New("the connection to the hub node was lost")
+	errStalled        = fmt.Errorf("%w: no response for at least %s", packstore.ErrUnavailable, stallTimeout)
 )
 
 // Connection is a TCP connection that reconnects by itself.
@@ -186,7 +190,7 @@ func (c *Client) runTransfer(ctx context.Context, f *flow, t transfer) error {
 			firstFailureAt = time.Time{}
 		case firstFailureAt.IsZero():
 			firstFailureAt = time.Now()
-		case time.Since(firstFailureAt) > stallTimeout:
+		case time.Since(firstFailureAt) > stallTimeout && !errors.Is(err, errConnectionLost), c.isStalled(time.Since(firstFailureAt)):
 			return fmt.Errorf("%w: %d attempts failed: %w", packstore.ErrUnavailable, failureCount, err)
 		}
 		c.logger.Debug("bulk transfer attempt failed", "failure_count", failureCount, "error", err)
@@ -202,11 +206,16 @@ func isHubBusy(err error) bool {
 	return status.Code(err) == codes.ResourceExhausted || status.Code(err) == codes.Aborted
 }
 
+// isStalled reports whether a transfer fails after silence without progress.
+func (c *Client) isStalled(silence time.Duration) bool {
+	return silence >= overloadTimeout || silence >= stallTimeout && (c.measureOutage == nil || c.measureOutage() >= stallTimeout)
+}
+
 // waitForStall counts ticks instead of reading the clock, so that a pause of this process is not a stall.
 func (c *Client) waitForStall(ctx context.Context) error {
 	ticks := time.Tick(stallCheckInterval)
 	lastCount := c.responseCount.Load()
-	for silence := time.Duration(0); silence < stallTimeout; {
+	for silence := time.Duration(0); !c.isStalled(silence); {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -232,11 +241,15 @@ func (c *Client) runAttempt(ctx context.Context, f *flow, t transfer) error {
 		return err
 	}
 	chosen := c.selectConnection(f, t.getPackID())
+	startTime := chosen.GetUsage().StartTime
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = t.runAttempt(&attempt{ctx: attemptCtx, cancel: cancel, client: c, connection: chosen, flow: f, grantedBytes: grantedBytes})
 	if err != nil && ctx.Err() == nil && status.Code(err) != codes.NotFound {
 		chosen.failureTime.Store(int64(time.Since(c.startTime) + 1))
+		if startTime == 0 || chosen.GetUsage().StartTime != startTime {
+			err = fmt.Errorf("%w: %w", errConnectionLost, err)
+		}
 	}
 	return err
 }

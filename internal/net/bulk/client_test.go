@@ -188,3 +188,20 @@ func TestKnownOutageFailsDownloadsWithoutWaiting(t *testing.T) {
 		require.ErrorIs(t, f.verifyRead(ctx, newTestPack(1).requests, ordinaryPriority, nil), packstore.ErrUnavailable)
 	})
 }
+
+func TestReadOutlastsSilenceWhileTheControlConnectionWorks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, pack := newFixture(t, wanem.Conditions{RTT: 100 * time.Millisecond}), newTestPack(2)
+		require.NoError(t, f.PutPack(t.Context(), pack.id, pack.chunks, ordinaryPriority))
+		f.measureOutage = func() time.Duration { return 0 }
+		f.setCut(true)
+		time.AfterFunc(overloadTimeout/2, func() { f.setCut(false) })
+		require.NoError(t, f.verifyRead(t.Context(), pack.requests, ordinaryPriority, nil))
+
+		f.setCut(true)
+		startTime := time.Now()
+		require.ErrorIs(t, f.verifyRead(t.Context(), pack.requests, ordinaryPriority, nil), packstore.ErrUnavailable)
+		require.InDelta(t, overloadTimeout, time.Since(startTime), float64(time.Second))
+	})
+}

@@ -169,7 +169,7 @@ func (s *scheduler) update(change func()) {
 	quantumBytes := min(maxQuantumBytes, max(minQuantumBytes, int(rate*quantumTime.Seconds())))
 	isEligible := func(f *flow) bool {
 		return f.needsGrant() && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
-			(!f.isPrefetch() || s.throttle.allowsGrant(now))
+			(!f.isPrefetch() && f.priority.Class != classPadding || s.throttle.allowsGrant(now))
 	}
 	freeWindowBytes := s.pacer.computeWindow()
 	for _, f := range s.flows {

@@ -134,19 +134,20 @@ func (c *Conn) isHealthy() bool {
 
 // Usage describes a TCP connection.
 type Usage struct {
-	Node                     string // at the other end
+	Node                     string        // at the other end
+	StartTime                time.Duration // identifies the TCP connection
 	SentBytes, ReceivedBytes uint64
 	MinRoundTrip             time.Duration // as TCP sees it, so only as far as a proxy
 	WindowBytes              uint32        // the congestion window for sending, or 0 if it is unknown
 	IsLossy                  bool          // a connection of the same Path has lost a packet recently
 }
 
-// GetUsage describes the present TCP connection, and returns zeros if there is none.
+// GetUsage describes the present TCP connection, and returns zeros if there is none, or it has been silent since its node was reported lost.
 func (c *Conn) GetUsage() (usage Usage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.active != nil {
-		usage.Node = c.active.peer.Node
+	if c.active != nil && c.active.socket.readTime.Load() > c.active.noticeTime.Load() {
+		usage.Node, usage.StartTime = c.active.peer.Node, c.active.startTime
 		usage.SentBytes, usage.ReceivedBytes = c.active.mirrored.getOffsets()
 		info := readTCPInfo(c.active.tcpConn)
 		usage.MinRoundTrip, usage.WindowBytes = time.Duration(info.Min_rtt)*time.Microsecond, getWindowBytes(info)

@@ -96,6 +96,7 @@ func (m *monitor) check(now time.Duration) time.Duration {
 	m.sendProbes(now)
 	m.updateMirrors(now)
 	m.approachNearestRegion(now)
+	m.returnToFirstAddress(now)
 
 	// isIdle is set before callCount is read, so a call that starts now is either counted or wakes the monitor.
 	isQuiet := m.active.probeTime == 0 && (m.spare == nil || m.spare.probeTime == 0) && !m.needsSpare()
@@ -152,8 +153,9 @@ func (m *monitor) findFailure(subchannel *subchannel, now time.Duration) error {
 	return nil
 }
 
+// isSuspect spares an idle bulk connection, whose replacement would only cost a slow node and the next one more.
 func (m *monitor) isSuspect(now time.Duration) bool {
-	return m.active.measureOverdue(now) > suspectTimeout+2*m.active.roundTrip
+	return !m.isIdleBulk() && m.active.measureOverdue(now) > suspectTimeout+2*m.active.roundTrip
 }
 
 func (m *monitor) needsSpare() bool {

@@ -6,6 +6,7 @@ package transport
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	maxMoveDelay = 5 * time.Minute
 	// The calls on the previous connection get moveGracePeriod to finish.
 	moveGracePeriod = 2 * time.Second
+	// A bulk connection tries its first address again after one to two returnDelays.
+	returnDelay = 2 * time.Minute
 )
 
 type site struct {
@@ -42,6 +45,7 @@ type moveState struct {
 	routeSignal       chan struct{} // restarts the surveys; nil without them
 	delay             time.Duration
 	dialTime, endTime time.Duration // of the last attempt, and of the last move
+	returnTime        time.Duration // of the next dial to the first address, or 0
 	dialCount         int
 }
 
@@ -107,13 +111,29 @@ func (m *monitor) approachNearestRegion(now time.Duration) {
 	}
 }
 
+// returnToFirstAddress gives a node that has recovered its share of the transfers again. It needs an active subchannel.
+func (m *monitor) returnToFirstAddress(now time.Duration) {
+	switch {
+	case !m.options.IsBulk || m.active.address == m.getFirstAddress():
+		m.moves.returnTime = 0
+	case m.moves.returnTime == 0:
+		m.moves.returnTime = now + returnDelay + rand.N(returnDelay)
+	case now >= m.moves.returnTime && m.isIdleBulk():
+		m.moves.returnTime = 0
+		m.startDial(m.getFirstAddress(), true)
+	}
+}
+
+func (m *monitor) getFirstAddress() string { return m.getSites().sortAddresses(*m.addresses.Load())[0] }
+
 func (m *monitor) isNearer(address string) bool {
 	sites := m.getSites()
 	return sites.getDistance(address) < sites[m.active.address].distance-distanceTolerance
 }
 
 func (m *monitor) finishMove(nearer *subchannel, now time.Duration) {
-	if nearer.isDegraded.Load() || !m.isNearer(nearer.address) {
+	isReturn := m.isIdleBulk() && nearer.address == m.getFirstAddress() && nearer.address != m.active.address
+	if nearer.isDegraded.Load() || !m.isNearer(nearer.address) && !isReturn {
 		nearer.close()
 		return
 	}

@@ -13,6 +13,8 @@ const (
 	minLostSilence = 200 * time.Millisecond
 	// lostAddressMemory is how long dials skip that node.
 	lostAddressMemory = 5 * time.Second
+	// minIdleDropInterval bounds how often notices replace an idle bulk connection without a probe.
+	minIdleDropInterval = 5 * time.Minute
 )
 
 var errNodeLost = errors.New("the node is silent, and another hub node has lost it too")
@@ -53,8 +55,9 @@ func (n *lossNotices) publish(node string) {
 
 // appliedLoss is what a monitor has learned from the notices.
 type appliedLoss struct {
-	notice *lossNotice              // the last one that it has seen
-	times  map[string]time.Duration // of the last notice, by address
+	notice   *lossNotice              // the last one that it has seen
+	times    map[string]time.Duration // of the last notice, by address
+	dropTime time.Duration            // when a notice last ended the active subchannel, or 0
 }
 
 // ReportLostNode tells all clients that another hub node has failed. It does not block.
@@ -65,7 +68,7 @@ func (m *monitor) dropLostSubchannels() {
 	if m.options.Path == nil {
 		return
 	} else if m.loss.notice == nil {
-		m.loss = appliedLoss{m.options.Path.losses.getLatest(), map[string]time.Duration{}}
+		m.loss = appliedLoss{notice: m.options.Path.losses.getLatest(), times: map[string]time.Duration{}}
 	}
 	for latest := m.options.Path.losses.getLatest(); m.loss.notice != latest; {
 		m.loss.notice = m.loss.notice.next
@@ -86,11 +89,24 @@ func (m *monitor) applyNotice(notice *lossNotice) {
 		m.loss.times[m.spare.address] = notice.time
 		m.replaceSpare(nil)
 	}
-	if isLost(m.active) {
-		m.loss.times[m.active.address] = notice.time
-		m.promoteSpare(errNodeLost)
+	if !isLost(m.active) {
+		return
 	}
+	m.loss.times[m.active.address] = notice.time
+	// An idle connection is always silent, and an overloaded node is reported again and again. If all offices left it
+	// each time, their handshakes and slow starts would overload the next. Transfers use the connections to other
+	// nodes until it answers, but the loss of a region leaves them none.
+	mayHaveLostRegion := m.getSites() != nil && (m.loss.dropTime == 0 || notice.time-m.loss.dropTime > minIdleDropInterval)
+	if m.isIdleBulk() && !mayHaveLostRegion {
+		m.active.noticeTime.Store(int64(notice.time))
+		m.active.probeAfter(readClock(), 0)
+		return
+	}
+	m.loss.dropTime = notice.time
+	m.promoteSpare(errNodeLost)
 }
+
+func (m *monitor) isIdleBulk() bool { return m.options.IsBulk && m.callCount.Load() == 0 }
 
 // isLostAddress reports whether dials skip address.
 func (m *monitor) isLostAddress(address string) bool {

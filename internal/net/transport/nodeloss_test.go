@@ -41,3 +41,38 @@ func TestConnectionsLeaveANodeThatAnotherHasLost(t *testing.T) {
 		require.Equal(t, healthy.address, idleConn.Address())
 	})
 }
+
+func TestIdleBulkConnectionSurvivesFalseNoticesAndReturnsAfterATrueOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		d, path := newDeployment(t), &transport.Path{}
+		slow, healthy := d.startHub("slow", roundTrip), d.startHub("healthy", roundTrip)
+		dial := func(isBulk bool, addresses ...string) *transport.Conn {
+			conn := transport.Dial(transport.DialOptions{
+				Credentials: d.issue(leedsA), Addresses: addresses, Peer: transport.AnyHub, IsWideArea: true, IsBulk: isBulk, Path: path, Dial: d.network.Dial,
+			})
+			t.Cleanup(conn.Close)
+			return conn
+		}
+		dial(false, healthy.address)
+		bulkConn := dial(true, slow.address, healthy.address)
+		time.Sleep(5 * time.Second)
+		startTime := bulkConn.GetUsage().StartTime
+		for range 10 {
+			healthy.server.ReportLostNode("slow")
+			time.Sleep(roundTrip)
+			require.Zero(t, bulkConn.GetUsage(), "transfers avoid it until it answers")
+			time.Sleep(time.Second)
+			require.Equal(t, startTime, bulkConn.GetUsage().StartTime)
+		}
+
+		slow.IsCut.Store(true)
+		healthy.server.ReportLostNode("slow")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, healthy.address, bulkConn.Address())
+		slow.IsCut.Store(false)
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, slow.address, bulkConn.Address())
+	})
+}

@@ -36,12 +36,14 @@ type subchannel struct {
 	client         *grpc.ClientConn
 	exchange       api.Multiplexer_ExchangeClient // nil if the peer is of a release without the service
 	multiplexer    *multiplexClient
+	startTime      time.Duration
 	roundTrip      time.Duration
 	region         string // empty unless the peer has one
 	peer           pki.Identity
 	peerGeneration uint64
 
 	probeSignal chan struct{}
+	noticeTime  atomic.Int64 // of the last notice that its node is lost
 	isBroken    atomic.Bool
 	isDegraded  atomic.Bool
 	isOverdue   atomic.Bool
@@ -69,7 +71,7 @@ func dialSubchannel(ctx context.Context, options *DialOptions, address string, o
 	if err != nil {
 		return nil, err
 	}
-	s := &subchannel{address: address, tcpConn: rawConn, mirrored: &mirroredConn{Conn: suppressProbeRTT(rawConn)}, probeSignal: make(chan struct{}, 1)}
+	s := &subchannel{address: address, startTime: readClock(), tcpConn: rawConn, mirrored: &mirroredConn{Conn: suppressProbeRTT(rawConn)}, probeSignal: make(chan struct{}, 1)}
 	s.socket = &observedConn{Conn: s.mirrored}
 	stopAbort := context.AfterFunc(ctx, func() { s.socket.Close() })
 	stream, err := s.performHandshake(options)
