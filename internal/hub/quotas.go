@@ -30,7 +30,8 @@ type quotaSumCache struct {
 func (n *Node) readQuotaSums(requester *api.Requester, request *api.QuotaSumsRequest) (*api.HubResponse, *api.HubError) {
 	cache := &n.quotaSums
 	cache.mutex.Lock()
-	isDue := !cache.isReading && (request.SettingsRevision > cache.settingsRevision || n.config.Scheduler.Now() >= cache.nextTime)
+	isQuick := cache.nextTime-cache.startTime < quotaSumPauseFactor*time.Second // a person's request then gets new sums
+	isDue := !cache.isReading && (request.SettingsRevision > cache.settingsRevision || request.IncludesDirectories && isQuick || n.config.Scheduler.Now() >= cache.nextTime)
 	cache.isReading = cache.isReading || isDue
 	cache.mutex.Unlock()
 	if isDue {

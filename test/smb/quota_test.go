@@ -17,4 +17,5 @@ func testQuota(t *testing.T, o offices) {
 	require.ErrorContains(t, o.alice.WriteFile(o.directory+"plan.dwg", make([]byte, 2<<20), 0o666), "disk was full")
 	o.WaitCommitted()
 	require.Equal(t, "text", o.bob.readText(o.directory+"plan.dwg"))
+	require.Empty(t, o.bob.listConflictCopies(o.directory), "a visible copy would use up the quota")
 }

@@ -88,6 +88,24 @@ func TestQuotaCountsEachChangeOnce(t *testing.T) {
 	})
 }
 
+func TestRefusedSaveDoesNotUseUpTheQuota(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		alice, bob, _ := f.startWithQuota()
+		for _, path := range []string{"job/inner/new", "job/plan.dwg"} {
+			handle, err := alice.tryOpen(path, filesystem.OpenFlags{Write: true, Truncate: true})
+			require.NoError(f, err)
+			alice.writeHandle(handle, strings.Repeat("x", 35))
+			require.ErrorIs(f, alice.tryWriteAt(handle, strings.Repeat("x", 100), 35), filesystem.ErrQuotaExceeded)
+			require.Error(f, alice.CloseHandle(handle))
+			alice.requireStableFreeBytes(40)
+		}
+		f.waitUntilConverged()
+		require.Equal(f, map[string]string{"job/plan.dwg": strings.Repeat("p", 60)}, bob.readTree("job/"))
+		require.Len(f, f.ListConflicts(), 2, "what was written stays in listed copies")
+	})
+}
+
 func TestQuotaRefusesOnlyGrowth(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {

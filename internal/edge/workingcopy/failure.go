@@ -1,6 +1,10 @@
 package workingcopy
 
 import (
+	"errors"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/nodes"
 	"slices"
 
 	"leasefs/internal/edge/opens"
@@ -47,4 +51,11 @@ func (c *Copy) AddUnsavedWriter(writer *opens.Handle) {
 	if !slices.Contains(c.unsavedWriters, writer) {
 		c.unsavedWriters = append(c.unsavedWriters, writer)
 	}
+}
+
+// IsRefusedRewrite reports whether a quota has failed a save that began with an empty file. A visible copy of its beginning would
+// use up the quota, and its program still has the whole. current is the view of the file's name.
+func IsRefusedRewrite(file *nodes.Node, current nodes.View) bool {
+	working := Get(file)
+	return working.failure != nil && errors.Is(working.failure.cause, filesystem.ErrQuotaExceeded) && (working.IsRewritten() || current.GetSize() == 0)
 }

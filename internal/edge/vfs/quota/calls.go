@@ -153,6 +153,20 @@ func (c *Calls) Open(caller filesystem.Caller, id filesystem.NodeID, flags files
 	return result, c.settleCharges(err, due)
 }
 
+// Release implements filesystem.FileSystem. It refunds a refused save whose copy is only listed.
+func (c *Calls) Release(handle filesystem.HandleID) {
+	if c.ledger.hasQuotas.Load() {
+		c.ledger.monitor.Run(func() {
+			if writer := c.ledger.opens.Get(handle); writer != nil && slices.Equal(opens.ListWriters(writer.Node()), []*opens.Handle{writer}) {
+				if current := c.ledger.tree.GetView(writer.Node().Key()); workingcopy.IsRefusedRewrite(writer.Node(), current) {
+					c.measureResize(writer.Node(), current.GetSize()).addToAccounts()
+				}
+			}
+		})
+	}
+	c.FileCalls.Release(handle)
+}
+
 // namedFile is what a name holds before a call.
 type namedFile struct {
 	accounts  []*account // of its directory

@@ -164,7 +164,7 @@ func (l *Ledger) takeSample() (isTaken bool) {
 
 // measureRecord attributes the uncommitted growth of a name to its last record.
 func (l *Ledger) measureRecord(record *oplog.Record) (byteCount int64) {
-	if record.Mutation.GetMode() == api.Mutation_RECOVERY {
+	if record.Mutation.GetMode() == api.Mutation_RECOVERY && !record.Mutation.GetCompanion() {
 		return int64(record.Draft.GetSize())
 	} else if l.log.GetLast(record.Key()) != record {
 		return 0
