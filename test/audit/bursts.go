@@ -115,7 +115,9 @@ func (h *history) checkLeasesAhead(v *verdict) {
 		}
 		nameCount, heldCount := 0, 0
 		for _, other := range h.byKind[kindBurst] {
-			if other.Office == burst.Office && other.Path == burst.Path && other.Start <= burst.End && burst.End <= h.faults.getCommitDeadline(other) {
+			isContinued := isSameUser(other, burst) && other.overlaps(burst.Start-reopenWindow, burst.End+time.Second) // also in another directory
+			isUnreturned := other.Path == burst.Path && other.Start <= burst.End && burst.End <= h.faults.getCommitDeadline(other)
+			if other.Office == burst.Office && (isContinued || isUnreturned) {
 				nameCount += other.Size
 			}
 		}
