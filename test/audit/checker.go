@@ -108,7 +108,9 @@ func newChecker(events []event, term time.Duration) *checker {
 		isVisible[entry.Path] = true
 	}
 	for _, conflict := range c.byKind[kindConflict] {
-		isRejected[conflict.Content] = isRejected[conflict.Content] || conflict.Detail == causeLeaseLost && isVisible[conflict.Target] && !conflict.InSet
+		if conflict.Detail == causeLeaseLost && isVisible[conflict.Target] && !conflict.InSet && conflict.Path == c.writes[conflict.Content].Path {
+			isRejected[conflict.Content] = true
+		}
 	}
 	slices.SortFunc(c.byKind[kindVersion], func(a, b event) int { return a.Label.Version - b.Label.Version })
 	for _, version := range c.byKind[kindVersion] {

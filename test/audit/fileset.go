@@ -203,14 +203,15 @@ func isPartOfSave(state string, save event) bool {
 }
 
 // getFinalSets returns the state of each stem in the final tree. A recovery copy holds one member's failed save, and the copy of a
-// replaced head one member's version, so neither is a set.
+// replaced head one member's version, so neither is a set. Nor is the save of a shared model that only a failed filer had.
 func (c setChecker) getFinalSets() (sets []event) {
 	states := map[string][]string{}
 	for _, entry := range c.getSuccesses(kindEntry) {
 		suffixes := getMemberSuffixes(entry.Path)
 		index := slices.IndexFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(entry.Path, suffix) })
 		if index < 0 || slices.ContainsFunc(c.byKind[kindConflict], func(e event) bool {
-			return e.Target == entry.Path && (e.Detail == causeRecovery || e.Detail == causeUnseenHead) && !e.InSet
+			isSalvaged := strings.HasPrefix(e.Path, modelPrefix) && c.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
+			return e.Target == entry.Path && (e.Detail == causeRecovery || e.Detail == causeUnseenHead || isSalvaged) && !e.InSet
 		}) {
 			continue
 		}

@@ -429,7 +429,7 @@ func (c *checker) getUnfinishedSaves(e event) []event {
 }
 
 // checkNamespace requires that no acknowledged move or removal is undone, unless its lease can have expired.
-// Work that arrives for a removed directory restores it.
+// Work that arrives for a removed directory restores it, and so does work under the former name of one that was renamed in an outage.
 func (c *checker) checkNamespace(v *verdict) {
 	entries := map[string][]event{}
 	for _, entry := range c.getSuccesses(kindEntry) {
@@ -444,8 +444,13 @@ func (c *checker) checkNamespace(v *verdict) {
 	}
 	additions := c.getEvents(kindSave, kindMkdir, kindRename)
 	for _, change := range changes {
-		isRestored := change.Kind == kindRemove && slices.ContainsFunc(additions, func(e event) bool {
-			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), change.Content) &&
+		usedName := change.Content
+		if change.Kind == kindRename {
+			usedName = path.Base(change.Path)
+		}
+		mayBeRestored := change.Kind == kindRemove || c.faults.hasFault(change.Office, change.Start, change.End, faultCut, faultLink, faultHub)
+		isRestored := mayBeRestored && slices.ContainsFunc(additions, func(e event) bool {
+			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), usedName) &&
 				(e.End > change.Start || c.faults.hasFault(e.Office, e.Start, change.End, disconnections...))
 		})
 		// SMB deletes a file at its last close, and reports a failure only to that client.

@@ -380,6 +380,12 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 			[]event{{Kind: kindMarker, Start: 31, Error: "ENOENT"}}, []event{{Kind: kindMarker, Start: 31}}},
 		{"save-progress", "stalled save of a closed document", []event{{Kind: kindSave, Start: 30, End: 35, Path: "documents/plan.ods", Parent: "first", Error: "EACCES"}},
 			[]event{{Kind: kindLease, Start: 31, Path: "documents/plan.ods", Office: "york"}}, []event{{Kind: kindLease, Start: 32, Path: "documents/plan.ods", Office: "york"}}},
+		{"namespace", "directory that was used under its former name", []event{
+			{Kind: kindRename, Start: 20, Content: "id", Path: "pool/id-1"}, {Kind: kindEntry, Path: "pool/id-1"}, {Kind: kindMkdir, Start: 25, Office: "york", Path: "pool/id-1/other-1"},
+		}, nil, []event{cut}},
+		{"file-set", "copy of one member of a model", []event{
+			{Kind: kindConflict, Start: 30, Path: modelPrefix + ".rvt", Target: modelPrefix + " (conflict).rvt"}, {Kind: kindEntry, Path: modelPrefix + " (conflict).rvt", Content: "a"},
+		}, []event{cut}, []event{filerFailure}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}
