@@ -393,6 +393,11 @@ func (c *checker) checkIntegrity(v *verdict) {
 				return fault.Office == write.Office && strings.HasPrefix(fault.Target, "pause") && fault.overlaps(write.Start, write.End) &&
 					e.overlaps(max(write.Start, fault.End-recoveryTime), fault.End+clockTolerance)
 			})
+			for _, hold := range c.holds[e.Path] { // The file returns to its last version at its last close.
+				if hold.Session == write.Session && write.Error == "ENOSPC" {
+					write.End = max(write.End, hold.End)
+				}
+			}
 			return isInPlace && write.Office == e.Office && (isResumed || write.overlaps(e.Start-clockTolerance, e.End+clockTolerance))
 		})
 		isUnwritten := e.Size == 0 && slices.ContainsFunc(writes, func(creation event) bool { // Its open has succeeded, and its write has failed.

@@ -386,6 +386,9 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"file-set", "copy of one member of a model", []event{
 			{Kind: kindConflict, Start: 30, Path: modelPrefix + ".rvt", Target: modelPrefix + " (conflict).rvt"}, {Kind: kindEntry, Path: modelPrefix + " (conflict).rvt", Content: "a"},
 		}, []event{cut}, []event{filerFailure}},
+		{"integrity", "refused save whose file is still open", []event{
+			torn, {Kind: kindOpen, Start: 1, Session: "1", Path: testInPlace}, {Kind: kindSave, Start: 20, Session: "1", Path: testInPlace, Content: "x", Parent: "first", Error: "ENOSPC"},
+		}, []event{{Kind: kindClose, Start: 25, Session: "1", Path: testInPlace}}, []event{{Kind: kindClose, Start: 31, Session: "1", Path: testInPlace}}},
 		{"offline-marker", "absent", []event{{Kind: kindMarker, Start: 30, Error: "ENOENT"}}, []event{cut}, nil},
 		{"offline-marker", "present", []event{{Kind: kindMarker, Start: 30}}, nil, []event{cut}},
 	}
