@@ -41,20 +41,27 @@ sudo /tmp/bin/audit run --leasefs /tmp/bin/leasefs --minio .tools/bin/minio --di
 | A write-open sees the last acknowledged change of a mode or an ACL; a change under an expired lease is applied or listed, and overrides no later one | Permissions | `permissions` |
 | Each acknowledged SQLite transaction is in the database or in an intact copy, and in a copy only after a lost lease | File sets | `database` |
 | A query under a lock sees every earlier transaction; SQLite fails, or gets a visible copy, only for a listed cause | Mount | `database-read`, `database-access` |
+| An answered SMB write without a flush is in its file or a copy, unless both filers or a lone one failed within 2 s | Guarantees | `unflushed-write` |
+| A write-open of a file set, also a staged one or a shared model, sees each earlier save | File sets, shared models | `file-set-open` |
+| A write to a shared model's log is there once, or in a copy after a lost lease | Shared models | `model-log` |
+| A burst takes at most 128 leases for each name, and returns them; no other unopened file is locked | Leases ahead | `leases-ahead`, `refusal` |
+| A block refuses a user's changes within 5 s, also through open handles and after failovers; an unblock ends that | Activity | `user-block` |
+| A revert undoes all of one user's changes and none of a colleague's, also if it was interrupted | Activity | `revert` |
+| A quota refuses growth, never the save of an open document in an outage, and a refused save leaves the last version | Space | `quota`, `failed-save` |
 | The load itself: each kind of call succeeds through each transport | | `coverage` |
 | The offline marker is there during an outage, and only then | Mount | `offline-marker` |
-| Nodes with empty disks catch up; afterwards all offices and `export` agree, `fsck` passes and every file can be edited | Guarantees, recovery | `convergence` |
+| Nodes with empty or old disks catch up; afterwards all offices and `export` agree, `fsck` passes and every file can be edited | Guarantees, recovery | `convergence` |
 
 These promises are not checked by this audit's rules:
 
 - Times: open wait, recovery times, refusal "at once", the virtual IP's move, and each row of the table of how long a closed file stays locked. The checker allows 5 s after each repair.
-- Faults: clock drift, flipped bits, full, stalled or rolled-back disks, and rebuilding the hub. Packet loss and power loss are injected only on separate machines.
+- Faults: clock drift, flipped bits, full or stalled disks, block-level snapshots, and rebuilding the hub. Power loss is injected only on separate machines.
 - Caching SMB clients. The audit's client asks for no SMB lease, so only `test/smb` checks that a cache is invalidated, also after a reconnect, and that its saves keep what they replace.
 - Conflict copies: that a listed one lasts 90 days and checks permissions, and that a small change in place or the replacement of an empty file makes none.
 - Names: that saves under the name of an owner file, a backup or a temporary file get their copies, and that log rotation lists the renamed version.
-- Partial saves: every save rewrites its whole file, so no rule covers appends, or their refusal after a takeover without some acknowledged saves.
+- Partial saves: no client reconnects and continues a save, so no rule covers its refusal.
 - File sets: the journals of databases, and sets after a hub is rebuilt.
-- Features: retention, `restore`, snapshots, pins, prefetch's limits and its yielding to other traffic, `drain`, `end-session`, the audit log, backups, closing an office, import, upgrades and changes of hub membership.
+- Features: how far a quota can be exceeded, shares, console accounts, retention, `restore`, snapshots, pins, prefetch's limits and its yielding to other traffic, `drain`, `end-session`, the audit log, backups, closing an office, import, upgrades and changes of hub membership.
 - Semantics: POSIX details, name folding, permissions and ACLs, `flock` and byte-range locks, and that cached files stay readable in an outage.
 - Security: enrollment, revocation and encryption.
 
@@ -601,3 +608,81 @@ The checker is unchanged. Each run was on a loaded machine.
 | The first rule for bursts | not counted | 19 | 28 refusals of unopened files during another office's cut. Random editing counted as a burst, and [the rule](leases-ahead.md) is now narrower. |
 | The narrower rule | not counted | not counted | One needless listed copy after an SMB save by rename, not traced |
 | 9abb7945 | 8,525 | 34 | None |
+
+## The audit of the new mechanisms
+
+The load lacked unflushed SMB writes, staged saves, shared models, bursts, blocks, reverts and quotas, and no node returned with an old disk. It now has them, with seven new rules.
+`scripts/audit.sh` repeats it. All runs were on one machine with 32 cores, which other work kept at a load average of 200 to 1,400, and on tmpfs, so none tests `fsync`.
+
+| Commit | Clusters × minutes | Saves | Transactions | Faults | CPU time | Lost |
+|---|---|---|---|---|---|---|
+| Before 4c71ceea, former load | 4 × 10 | 45,729 | 7,359 | 274 | Starved: calls took up to 40 s | 0 |
+| 4c71ceea | 2 × 4 | 7,806 | 1,954 | 59 | Starved | 0 |
+| 5f86e2cf | 3 × 10 | 23,462 | 6,837 | 201 | Starved | 0 |
+| 21a8871c, two clusters with hub nodes 30 to 80 ms apart | 4 × 10 | 25,869 | 5,711 | 277 | Starved | 0 |
+| 3d0e708f, with 3% packet loss | 1 × 8 | 4,890 | 2,458 | 60 | Enough | 0 |
+| ac1c9747 | 4 × 13 | 42,763 | 18,004 | 383 | Enough | 0 |
+
+I pinned the third and fourth batch to ten cores to spare other work. That starved them as much as the first two, because the other work used those cores too.
+Unpinned, the same load had 7 findings in 443 faults, instead of 377 in 478.
+
+### Causes in the product
+
+| Finding | Cause | Script |
+|---|---|---|
+| An acknowledged SMB deletion had no effect, 7 times | Samba deletes at the last close. For a handle with at most `READ_ATTRIBUTES` it reads no ACL, so the mount refused that process's `unlink` as one of an unchecked file. Explorer has such handles, and so has the filer for [a waiting open](prompt-smb-retries.md). The audit's client has none, so I infer that its cases were the filer's. The mount now accepts the deletion of a file that Samba has marked. | `smb_deletion_beside_attribute_handle` |
+| A new SQLite connection read an old database in a connected office (P3) | A connection ended the branch of a failover only if no second user's handle had been lost too. It now ends the lost handles of all local programs. My first 12 variations had one user, and passed. | `second_user_keeps_database_branch` |
+| An office kept leases on files that it had never had open | The grant was lost in an outage, or reached only the former primary. Batches repeated their request, and single ones did not. A new primary took every listed lease for an edit's. | `unanswered_grant_is_never_returned` |
+
+### Limits that the manual lacked
+
+- A query failed with "malformed" twice. A `COMMIT` had failed on a lone filer, and the log loses those pages at its writer's close. With `strace` delaying that close, another connection
+  recovered and read the failed transaction, and could not write. The error itself did not recur, so its cause is inferred. No database was damaged.
+- `history` lists some rejected saves under new numbers. The checker took them for stale commits.
+- One lease was granted to a request that an outage had delayed, after the repeated request had been answered. It stayed until a failover.
+- Each SQLite checkpoint that a quota refuses leaves a visible recovery copy, which is no valid database. The database is intact.
+
+### Changes of the checker
+
+| It now accepts | Because |
+|---|---|
+| A database's commit that waits up to 30 s while its office keeps changing it | File sets say so. This explains the first row of "Still reported". |
+| The effects of an outage that only the offline marker shows | `offline-marker` reports that outage once. |
+| A LibreOffice save that is refused after another office got the lease more than 1 s after its close | The table of closed files |
+| An empty document after a creation whose write failed, or beside the open handle of a save that a quota refused; an open of a save that was superseded before its commit | They were gaps in the checker. |
+| A journal's listed copy with its database's suffix; a single member of a shared model from a failed filer; a directory that was renamed in an outage and used under its former name | Documented limits |
+
+### Planted losses
+
+Each rule rejects a planted record in `rules_test.go`. Two builds with planted bugs also ran the load for 4 minutes.
+
+| Bug | Findings |
+|---|---|
+| The standby forgets the writes in its memory | 23 of `unflushed-write` |
+| Blocks are ignored | 43 of `user-block` |
+| A revert ignores a colleague's later save | 8 of `revert` |
+| A quota refuses nothing | 2 of `quota` |
+| A burst takes 512 leases for each name | 3 of `leases-ahead` |
+| The members of a set commit apart | **None.** No cut fell between two commits in that run. |
+| The hub makes no conflict copy | 7 of `P1-durable`, 17 of `unflushed-write`, 4 of `database` |
+| In that build, the holder ignores its term, and a new leader forgets a session's rest | 1 of `P3-write-open`, 112 of `offline-marker`, and **none** of the rules for P2 and P4 |
+
+So I also checked the records of ac1c9747 against a wrong term. Twice the real one stands for early regrants, and gave 38 findings of `P4-idle-lease` and 10 of `P2-P4-exclusion`.
+With 6 s instead of 10 s, one record gave 39 of `P2-expiry`. The load makes few regrants of a file that is still open.
+
+### Attacks outside the load
+
+| Target | Method | Result |
+|---|---|---|
+| [Staged saves](set-versions.md#staged-saves) | 13 saves of 2,600 files in three directories, with collection every 5 s and a retention of 1 s. In 11, the link, the hub or filers failed at a random moment of the commit. | Each reader with the lease saw one whole save, and the last was never lost. `fsck` passed in the second of two runs; the first reached its timeout. |
+| The import of a geodatabase | 14 kills and pauses of the importer or the hub | Always whole. Before b6b17f9a, the same script found two thirds of one. |
+| The kernel's pruning of nodes | 54 regression scripts on a build that prunes every 150 ms | All passed. |
+| An office that a share excludes | The mount, an earlier directory descriptor, a symlink, renames, `.snapshots`, `download` and SMB; also after a failover in an outage | All refused. A file that was moved into the share keeps its earlier versions under its former name. |
+| `TestLoadedTableEqualsTheTableInMemory` | Review of its weaker condition | It matched the product's change, but left lower fences unchecked. It now checks both directions. |
+
+### Not traced
+
+The starved runs have further findings, all of rules with a time limit or without a loss. I traced samples: a pause of seconds between two members of a set, which then commit apart;
+a write-open that returned 40 s after its call, on a branch; a commit that took more than 5 s before an outage. The others were not traced one by one:
+48 missing documents, 41 refusals, 67 failed saves, 7 visible copies of databases and 2 needless copies.
+Their 242 offline markers have no injected cause. No run with enough CPU time had any of these.
