@@ -162,6 +162,17 @@ func (t *Table) AllNameLeases(directoryID string) iter.Seq[*Lease] {
 	return maps.Values(t.nameLeases[directoryID])
 }
 
+// SelectNameLeases returns, in name order, the name leases of a directory for which isSelected is true.
+func (t *Table) SelectNameLeases(directoryID string, isSelected func(*Lease) bool) (selected []*Lease) {
+	for _, held := range t.nameLeases[directoryID] {
+		if isSelected(held) {
+			selected = append(selected, held)
+		}
+	}
+	slices.SortFunc(selected, compareLeases)
+	return selected
+}
+
 // LeasedDirectories yields the ID of each directory with a name lease, in no order.
 func (t *Table) LeasedDirectories(yield func(string) bool) { maps.Keys(t.nameLeases)(yield) }
 
@@ -316,7 +327,7 @@ func (t *Table) listImplicit(ref Ref) []*Lease {
 	if ref.Key.Name != "" {
 		return nil
 	}
-	return slices.DeleteFunc(t.ListNameLeases(ref.Key.DirectoryID), func(held *Lease) bool { return !held.IsImplicit || held.Fence != ref.Fence })
+	return t.SelectNameLeases(ref.Key.DirectoryID, func(held *Lease) bool { return held.IsImplicit && held.Fence == ref.Fence })
 }
 
 // Revoke drops a lease that the hub has revoked, with the name leases that were taken from it.

@@ -32,19 +32,19 @@ func (r *Releaser) IsSweeping() bool { return len(r.sweep.directoryIDs)+len(r.sw
 
 // ReturnIdleLeases makes one step of the search for name leases that are more useful to other offices than to this one.
 func (r *Releaser) ReturnIdleLeases() {
-	s := &r.sweep
+	s, now := &r.sweep, r.monitor.Now()
 	if !r.IsSweeping() {
 		s.directoryIDs = slices.Sorted(r.leaseTable.LeasedDirectories)
 	}
 	var idle []leaseclient.Ref
 	for stepLength := 0; stepLength < maxStepLength && r.IsSweeping(); stepLength++ {
 		if len(s.due) == 0 {
-			s.due = slices.DeleteFunc(r.leaseTable.ListNameLeases(s.directoryIDs[0]), func(held *leaseclient.Lease) bool { return !r.isDue(held) })
+			s.due = r.leaseTable.SelectNameLeases(s.directoryIDs[0], func(held *leaseclient.Lease) bool { return r.isDue(held, now) })
 			s.directoryIDs, s.ownerNames = s.directoryIDs[1:], nil
 			continue
 		}
 		held := s.due[0]
-		if s.due = s.due[1:]; r.leaseTable.Get(held.Key) != held || !r.shouldReturnLease(held) || r.isOwnerFileOfHeldDocument(held) {
+		if s.due = s.due[1:]; r.leaseTable.Get(held.Key) != held || !r.shouldReturnLease(held, now) || r.isOwnerFileOfHeldDocument(held) {
 			continue
 		}
 		if r.config.Patterns.GetSetRules().GetLeaseKey(held.Key, nil) != held.Key && r.catalog.Get(held.Key).GetInode() == nil {
@@ -57,21 +57,21 @@ func (r *Releaser) ReturnIdleLeases() {
 }
 
 // isDue reports whether a sweep must examine held. It looks each name up in the catalog once after each use.
-func (r *Releaser) isDue(held *leaseclient.Lease) bool {
-	return r.isSurplus(held) || held.LookupTime <= held.UseTime && r.monitor.Now()-held.UseTime > absentLeaseIdleTime
+func (r *Releaser) isDue(held *leaseclient.Lease, now time.Duration) bool {
+	return r.isSurplus(held, now) || held.LookupTime <= held.UseTime && now-held.UseTime > absentLeaseIdleTime
 }
 
-func (r *Releaser) isSurplus(held *leaseclient.Lease) bool {
-	return held.IsShared && r.monitor.Now()-held.UseTime > SharedLeaseIdleTime ||
-		r.leaseTable.Len() > maxIdleLeases && r.monitor.Now()-held.UseTime > surplusLeaseIdleTime
+func (r *Releaser) isSurplus(held *leaseclient.Lease, now time.Duration) bool {
+	return held.IsShared && now-held.UseTime > SharedLeaseIdleTime ||
+		r.leaseTable.Len() > maxIdleLeases && now-held.UseTime > surplusLeaseIdleTime
 }
 
-func (r *Releaser) shouldReturnLease(held *leaseclient.Lease) bool {
-	if !r.isDue(held) || !r.hub.GetShard(held.Key.DirectoryID).IsConnected() || !r.IsNameIdle(held.Key) {
+func (r *Releaser) shouldReturnLease(held *leaseclient.Lease, now time.Duration) bool {
+	if !r.isDue(held, now) || !r.hub.GetShard(held.Key.DirectoryID).IsConnected() || !r.IsNameIdle(held.Key) {
 		return false
 	}
-	held.LookupTime = r.monitor.Now()
-	return r.isSurplus(held) || r.catalog.Get(held.Key).GetInode() == nil && !r.isLeaseKeyOfMember(held.Key)
+	held.LookupTime = now
+	return r.isSurplus(held, now) || r.catalog.Get(held.Key).GetInode() == nil && !r.isLeaseKeyOfMember(held.Key)
 }
 
 func (r *Releaser) isOwnerFileOfHeldDocument(held *leaseclient.Lease) (isFound bool) {
