@@ -52,6 +52,7 @@ type testNode struct {
 	applyDelay  time.Duration // of each command
 	trustDisk   bool
 	region      string
+	lostPeers   []string // as reported
 }
 
 type testTransport struct{ host *simnet.Host }
@@ -114,7 +115,7 @@ func (n *testNode) newConfig() Config {
 	config := Config{
 		Node: n.name, Nodes: c.names, Scheduler: n.process, Store: fingerprintedStore{n.store, n.fingerprint},
 		StateMachines: slices.Repeat([]StateMachine{appendMachine{n}}, testGroupCount), CheckpointEntryCount: 10, TrustDisk: n.trustDisk,
-		Region: n.region,
+		Region: n.region, ReportPeerLoss: func(node string) { n.lostPeers = append(n.lostPeers, node) },
 	}
 	if os.Getenv("LEASEFS_TRACE") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

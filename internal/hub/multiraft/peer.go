@@ -198,7 +198,7 @@ func (h *Host) serveRequest(request *api.RaftRequest) (*api.RaftResponse, error)
 		return nil, fmt.Errorf("node %q belongs to cluster %x, not %x", request.GetSender(), clusterID, id.getClusterID())
 	}
 	if sender != nil {
-		sender.loss.observeContact()
+		sender.loss.observeContact(h.scheduler.Now())
 	}
 	isAccepted := request.GetIsVerified() && id.witness(request.GetStamp()) && id.phase == phaseActive && !h.isBackloggedLocked()
 	if isAccepted {

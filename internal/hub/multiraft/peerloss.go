@@ -17,6 +17,9 @@ const (
 	// This node's own lateness does not matter once another one has judged the same.
 	maxLateness    = 100 * time.Millisecond
 	slownessMemory = 10 * time.Second
+	// A peer that returns after a loss is taken for overloaded, for slownessMemory or, after a second return within
+	// overloadMemory, for that long. Filers are not told of its losses then, since their moves would overload the next node.
+	overloadMemory = time.Minute
 	// latencyPeriod is how soon the round trip to a peer may rise, as after a change of route.
 	latencyPeriod = 10 * time.Second
 	// The first quickPreVoteCount pre-votes are a tick apart, because the other followers may notice the loss a little later.
@@ -29,14 +32,22 @@ type lossDetector struct {
 	isLost      bool
 	isSuspected bool // another follower has campaigned during the silence
 	// minLatency is the least of the last one to two latencyPeriods, and periodLatency that since periodEnd was set.
-	minLatency, periodLatency, periodEnd time.Duration
-	slowUntil                            time.Duration
+	minLatency, periodLatency, periodEnd   time.Duration
+	slowUntil, overloadedUntil, returnTime time.Duration
 }
 
-func (d *lossDetector) observeContact() { d.silentTicks, d.isLost, d.isSuspected = 0, false, false }
+func (d *lossDetector) observeContact(now time.Duration) {
+	if d.isLost && d.minLatency != 0 { // otherwise the peer has only started later
+		if d.overloadedUntil = now + slownessMemory; d.returnTime != 0 && now-d.returnTime < overloadMemory {
+			d.overloadedUntil = now + overloadMemory
+		}
+		d.returnTime = now
+	}
+	d.silentTicks, d.isLost, d.isSuspected = 0, false, false
+}
 
 func (d *lossDetector) observeResponse(now, latency time.Duration) {
-	if d.observeContact(); now >= d.periodEnd {
+	if d.observeContact(now); now >= d.periodEnd {
 		d.minLatency, d.periodLatency, d.periodEnd = cmp.Or(d.periodLatency, latency), latency, now+latencyPeriod
 	}
 	d.minLatency, d.periodLatency = min(d.minLatency, latency), min(d.periodLatency, latency)
@@ -59,7 +70,7 @@ func (h *Host) tickPeersLocked(lateness time.Duration) {
 
 func (h *Host) checkSilenceLocked(p *peer) {
 	now := h.scheduler.Now()
-	if p.loss.silentTicks >= leaderLeaseTicks || p.loss.silentTicks >= lossTicks && now >= p.loss.slowUntil && (now >= h.slowUntil || p.loss.isSuspected) {
+	if p.loss.silentTicks >= leaderLeaseTicks || p.loss.silentTicks >= lossTicks && now >= max(p.loss.slowUntil, p.loss.overloadedUntil) && (now >= h.slowUntil || p.loss.isSuspected) {
 		h.handlePeerLossLocked(p)
 	}
 }
@@ -82,7 +93,7 @@ func (h *Host) handlePeerLossLocked(p *peer) {
 			heardCount++
 		}
 	}
-	if 2*(heardCount+1) > len(h.peers)+1 && h.config.ReportPeerLoss != nil {
+	if 2*(heardCount+1) > len(h.peers)+1 && h.config.ReportPeerLoss != nil && h.scheduler.Now() >= p.loss.overloadedUntil {
 		h.config.ReportPeerLoss(p.node)
 	}
 }

@@ -70,3 +70,22 @@ func TestNodeThatHasSlowedDownKeepsItsGroups(t *testing.T) {
 		require.Equal(t, term, c.findLeader(0).host.Group(0).Status().Term)
 	})
 }
+
+func TestNodeThatKeepsReturningIsNotReportedAsLost(t *testing.T) {
+	runCluster(t, 1, 5, func(c *testCluster) {
+		c.settle(time.Millisecond)
+		observer, overloaded := c.nodes[0], c.nodes[1]
+		observer.lostPeers = nil
+		for _, interval := range []time.Duration{2, 2, 15, 30, 30, 2} {
+			overloaded.process.Pause()
+			c.world.Sleep(1500 * time.Millisecond)
+			overloaded.process.Resume()
+			c.world.Sleep(interval * time.Second)
+		}
+		require.Equal(t, []string{overloaded.name}, observer.lostPeers)
+		c.world.Sleep(overloadMemory)
+		overloaded.process.Pause()
+		c.world.Sleep(time.Second)
+		require.Len(t, observer.lostPeers, 2)
+	})
+}
