@@ -136,3 +136,25 @@ func TestReplayCompletesTheCopyOfAFlushRecord(t *testing.T) {
 		f.requireSets(map[string]string{"parts.db": "old", "parts~1.db": "new", "parts~1.db-wal": "wal"})
 	})
 }
+
+func TestCopyOfADatabaseOmitsAnEarlierLogAfterTheHubsClockIsSetBack(t *testing.T) {
+	t.Parallel()
+	runWithFiles(t, []string{"parts.db"}, func(f *testCluster, alice, bob user) {
+		hubMachine := f.world.NewMachine("hub")
+		f.HubConfig.Scheduler = hubMachine.StartProcess()
+		f.RestartHub(time.Second)
+		f.world.Sleep(10 * time.Second)
+		alice.write("parts.db-wal", "wa1")
+		f.waitUntilConverged()
+		alice.unlink("parts.db-wal")
+		f.waitUntilConverged()
+		hubMachine.StepWallClock(-2 * time.Minute)
+		bob.rewrite("db1", "parts.db")
+		f.waitUntilConverged()
+		bob.write("parts.db-wal", "") // its lease announces the name
+		bob.unlink("parts.db-wal")
+		f.waitUntilConverged()
+		alice.write("parts.db", "aaa")
+		f.requireSets(map[string]string{"parts.db": "aaa", "parts~perth1.db": "db1"})
+	})
+}

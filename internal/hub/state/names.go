@@ -222,7 +222,13 @@ func (t *nameTable) putVersion(key namespace.Key, record *api.VersionRecord) {
 
 func (t *nameTable) setAnnounced(key namespace.Key, isAnnounced bool) *api.NameRecord {
 	t.result.HasAnnouncement = t.result.HasAnnouncement || isAnnounced
-	return t.updateHead(key, func(record *api.NameRecord) { record.Head.Announced = isAnnounced })
+	return t.updateHead(key, func(record *api.NameRecord) {
+		// A deletion keeps its order among the versions of other names. A replica without control version 6 would not store that.
+		if head := record.Head; head.Inode == nil && head.User != nil && t.shard.HasNtfsFolding {
+			head.FirstPosition = getFirstPosition(head)
+		}
+		record.Head.Announced = isAnnounced
+	})
 }
 
 // clearUnusedAnnouncement keeps the mark of a locked name, and of an absent name with a lease.

@@ -121,7 +121,7 @@ func (p *preserver) findVersionBeforeSave(key namespace.Key, m *mutation, unseen
 		before = changed.before.VersionNumber + 1
 	}
 	return p.History().findLastHead(key, before, func(version *api.Entry) bool {
-		// An announcement raises the position of a deletion, but not its time.
+		// Before control version 6, an announcement raised the position of a deletion, but not its time.
 		isLater := getFirstPosition(version) > getFirstPosition(unseen) && version.CommitTime >= unseen.CommitTime && version.CommitTime > start.commitTime
 		isLater = isLater && (p.group.revision < 4 || version.Inode != nil || version.CommitTime > unseen.CommitTime)
 		return !isLater || !isBySaver(version, unseen, m.User, m.Client)
