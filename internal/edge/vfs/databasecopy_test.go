@@ -139,22 +139,25 @@ func TestReplayCompletesTheCopyOfAFlushRecord(t *testing.T) {
 
 func TestCopyOfADatabaseOmitsAnEarlierLogAfterTheHubsClockIsSetBack(t *testing.T) {
 	t.Parallel()
-	runWithFiles(t, []string{"parts.db"}, func(f *testCluster, alice, bob user) {
-		hubMachine := f.world.NewMachine("hub")
+	runWithFiles(t, []string{"parts.db"}, func(f *testCluster, _, bob user) {
+		carol, hubMachine := f.leeds.as(3), f.world.NewMachine("hub")
 		f.HubConfig.Scheduler = hubMachine.StartProcess()
 		f.RestartHub(time.Second)
 		f.world.Sleep(10 * time.Second)
-		alice.write("parts.db-wal", "wa1")
+		carol.write("parts.db-wal", "wa1")
 		f.waitUntilConverged()
-		alice.unlink("parts.db-wal")
+		carol.unlink("parts.db-wal")
 		f.waitUntilConverged()
 		hubMachine.StepWallClock(-2 * time.Minute)
 		bob.rewrite("db1", "parts.db")
 		f.waitUntilConverged()
-		bob.write("parts.db-wal", "") // its lease announces the name
+		key := namespace.NewKey(namespace.RootID, "parts.db-wal")
+		deletion := f.listVersions(key.Encode())[0]
+		bob.write("parts.db-wal", "wa2") // its lease announces the name, which is never committed
 		bob.unlink("parts.db-wal")
 		f.waitUntilConverged()
-		alice.write("parts.db", "aaa")
-		f.requireSets(map[string]string{"parts.db": "aaa", "parts~perth1.db": "db1"})
+		require.Greater(t, f.listVersions(key.Encode())[0].GetPosition(), deletion.GetPosition())
+		carol.write("parts.db", "ccc")
+		require.Equal(t, []map[string]string{{".db": "db1"}}, f.readHiddenCopies())
 	})
 }

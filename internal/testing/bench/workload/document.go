@@ -176,6 +176,9 @@ type EditSession struct {
 	Client Client
 	File   ClientFile // nil once it is closed
 	Record *SessionRecord
+
+	// hasPartialSave keeps view.saveLock until Close. As on one server, the office's readers would see the writes of the open handle.
+	hasPartialSave bool
 }
 
 // OpenForEditing write-opens the document and verifies that it has the last acknowledged version.
@@ -255,6 +258,9 @@ func (s *EditSession) Close() error {
 	s.Mutex.Lock()
 	s.Record.EndTime = group.ReadClock()
 	s.Mutex.Unlock()
+	if s.hasPartialSave {
+		s.view.saveLock.Unlock()
+	}
 	s.view.editLock.Unlock()
 	return err
 }
@@ -327,7 +333,6 @@ func (s *EditSession) SaveVersion(version int, kind SaveKind) (time.Duration, er
 
 func (s *EditSession) writeVersion(version int, isInPlace bool) (time.Duration, error) {
 	s.view.saveLock.Lock()
-	defer s.view.saveLock.Unlock()
 	write := s.writeByRename
 	if isInPlace {
 		write = s.WriteInPlace
@@ -335,6 +340,9 @@ func (s *EditSession) writeVersion(version int, isInPlace bool) (time.Duration, 
 	content, startTime := s.GetVersions()[version], time.Now()
 	err := write(content, version)
 	saveTime := time.Since(startTime)
+	if s.hasPartialSave = err != nil && isInPlace; !s.hasPartialSave {
+		s.view.saveLock.Unlock()
+	}
 
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
