@@ -151,12 +151,10 @@ func TestCopyOfADatabaseOmitsAnEarlierLogAfterTheHubsClockIsSetBack(t *testing.T
 		hubMachine.StepWallClock(-2 * time.Minute)
 		bob.rewrite("db1", "parts.db")
 		f.waitUntilConverged()
-		key := namespace.NewKey(namespace.RootID, "parts.db-wal")
-		deletion := f.listVersions(key.Encode())[0]
-		bob.write("parts.db-wal", "wa2") // its lease announces the name, which is never committed
+		log, _ := bob.edit("parts.db-wal") // the hub announces the name, and never gets a version of it
 		bob.unlink("parts.db-wal")
+		bob.close(log)
 		f.waitUntilConverged()
-		require.Greater(t, f.listVersions(key.Encode())[0].GetPosition(), deletion.GetPosition())
 		carol.write("parts.db", "ccc")
 		require.Equal(t, []map[string]string{{".db": "db1"}}, f.readHiddenCopies())
 	})
