@@ -179,7 +179,8 @@ func (s *Saver) Release(id filesystem.HandleID) {
 // replicateClose sends the standby the end of an SMB client's handle on a document, without waiting for the next fsync.
 // The close has already returned, and a standby that lacks its record would keep the document locked for a term.
 func (s *Saver) replicateClose(released *opens.Handle) {
-	if edited := s.edits.GetSession(released.Node().Key()); released.IsRemote() && edited != nil && !edited.State().IsAuxiliary() {
+	if edited := s.edits.GetSession(released.Node().Key()); released.IsRemote() && edited != nil && !edited.State().IsAuxiliary() &&
+		(!released.IsClosed() || edited.HasOnlyNewFile()) { // otherwise storeRemoteClose has sent it
 		s.config.Scheduler.Go(func() { _ = s.primaryTerm.Confirm(replica.ClockReading{}, 0) }) // without a standby it has no effect
 	}
 }
