@@ -48,6 +48,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [One version for a file set](set-versions.md)
 - [Readers see a file set whole](set-readers.md)
 - [Revit worksharing across offices](revit-worksharing.md)
+- [A call in a shared model examines only its changed members](large-shared-models.md)
 
 ## Names and permissions
 
@@ -98,6 +99,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Samba's second](prompt-smb-retries.md)
 - [Previous Versions without snapshots](previous-versions.md)
 - [SMB deletions, restored streams and symlinks in Previous Versions](smb-deletions-and-previous-versions.md)
+- [The filer raises Samba's listen backlog](returning-connections.md)
+- [The mount edits Samba's DOS attributes to show offline files and to keep creation times](windows-attributes.md)
 
 ## Transfers and the link
 
@@ -116,10 +119,11 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 
 - [Cache eviction, pins and the standby's cache](cache-eviction.md)
 - [What an office fetches before it is asked](prefetch.md) †
-- [Keeping an office's projects cached](projects.md)
+- [Keeping an office's projects cached](projects.md) †
 - [Fetching a document's references](references.md) †
 - [Prefetch on a bottleneck that offices share](shared-bottleneck.md)
 - [Opens in a tree of 50 million entries](catalog-fill.md)
+- [Prefetch grows with its measured accuracy](prefetch-accuracy.md)
 
 ## The hub
 
@@ -157,6 +161,9 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The console's answers after renames and failovers](console-renames-and-outcomes.md)
 - [The activity log, blocks and reverts](activity-and-revert.md)
 - [Usage, snapshots and quotas](space.md)
+- [Shares are paths in the firm's settings, and their directories cannot move](shares.md)
+- [Console accounts and requests to other offices are part of the firm's settings](help-desk.md)
+- [Filers measure their own latencies, and a limit caps the pacer's rate](performance-and-limits.md)
 - [An upgrade under load](upgrade-under-load.md)
 
 ## Structure of the code
@@ -224,3 +231,4 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 | [prefetch](prefetch.md) | The second and third rules | [projects](projects.md), [references](references.md) |
 | [simulation](simulation.md) | The open findings | [rare-simulation-findings](rare-simulation-findings.md) |
 | [final-measurements](final-measurements.md) | The collapsed peak | [ten-minute-peak](ten-minute-peak.md) |
+| [projects](projects.md) | The fixed limit on unread bytes | [prefetch-accuracy](prefetch-accuracy.md) |
