@@ -72,5 +72,10 @@ With 8 offices and 900 write-opens in 45 s, the median primary used 21 to 22% of
 
 ## What stands in the way
 
+At `5f612430` the [8-office peak through failures](../docs/benchmarks.md#through-failures) has a p99 wait of 1.15, 1.06 and 1.19 times the ideal with `--unopened-files 3`. That is no gain on the 1.14, 1.07 and 1.13 of `00cc8e85`,
+whose absolute times were 2.02, 1.64 and 1.24 s, with 20 to 22% unread. Without that flag the wait is 0.95 to 1.10 times the ideal, and the absolute time 0.66 to 0.78 times.
+
+- With the flag, the largest part of 38 of the slowest 54 write-opens is the queue behind other downloads, which the ideal has too. For the other 16 it is the open call, at 310 to 430 ms.
+  The misses of the target are 18 and 33 ms. In shorter runs, slow lease moves took 70 to 150 ms more than their ideal without any failure. I did not trace that.
 - The allowance starts at 4 MiB, and needs about 30 s of opens to grow. It is not stored, so it starts again after a failover.
 - The first file of a directory is always a miss.
