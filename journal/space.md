@@ -53,6 +53,6 @@ The estimate is a record of the pair, so a failover in an outage loses at most 2
 A quota on a root with millions of directories therefore follows other offices slowly. That has not been timed, and would need incremental sums.
 
 A refused write fails its save like a full disk. Only returning the error would have let the following `close` make half a file the head.
-Its conflict copy was first visible, so one oversized `cp` left a project full for everybody. The copy of a save that began with an empty file is now only listed.
+Its conflict copy was first visible, so one oversized `cp` left a project full for everybody. So did each refused checkpoint of SQLite. The copy is now only listed, unless it has only appends, which a log's reader should find.
 Creations are not refused, as first designed: they take no bytes, and a refused owner file makes a document read-only for the user who wants to shrink it.
 An office notices an outage only after 5 s. So before it refuses the save of a document, it waits for the answer to a new heartbeat, which costs a refused call one round trip.

@@ -92,8 +92,9 @@ func TestRefusedSaveDoesNotUseUpTheQuota(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		alice, bob, _ := f.startWithQuota()
-		for _, path := range []string{"job/inner/new", "job/plan.dwg"} {
-			handle, err := alice.tryOpen(path, filesystem.OpenFlags{Write: true, Truncate: true})
+		for index, path := range []string{"job/inner/new", "job/plan.dwg", "job/plan.dwg"} {
+			alice.read("job/plan.dwg")
+			handle, err := alice.tryOpen(path, filesystem.OpenFlags{Write: true, Truncate: index < 2})
 			require.NoError(f, err)
 			alice.writeHandle(handle, strings.Repeat("x", 35))
 			require.ErrorIs(f, alice.tryWriteAt(handle, strings.Repeat("x", 100), 35), filesystem.ErrQuotaExceeded)
@@ -102,7 +103,7 @@ func TestRefusedSaveDoesNotUseUpTheQuota(t *testing.T) {
 		}
 		f.waitUntilConverged()
 		require.Equal(f, map[string]string{"job/plan.dwg": strings.Repeat("p", 60)}, bob.readTree("job/"))
-		require.Len(f, f.ListConflicts(), 2, "what was written stays in listed copies")
+		require.Len(f, f.ListConflicts(), 3, "what was written stays in listed copies")
 	})
 }
 

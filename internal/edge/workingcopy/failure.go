@@ -53,9 +53,10 @@ func (c *Copy) AddUnsavedWriter(writer *opens.Handle) {
 	}
 }
 
-// IsRefusedRewrite reports whether a quota has failed a save that began with an empty file. A visible copy of its beginning would
-// use up the quota, and its program still has the whole. current is the view of the file's name.
-func IsRefusedRewrite(file *nodes.Node, current nodes.View) bool {
+// IsRefusedByQuota reports whether a quota has failed a save that has not only appended. A visible copy would be
+// no valid document, and would use up the quota. current is the view of the file's name.
+func IsRefusedByQuota(file *nodes.Node, current nodes.View) bool {
 	working := Get(file)
-	return working.failure != nil && errors.Is(working.failure.cause, filesystem.ErrQuotaExceeded) && (working.IsRewritten() || current.GetSize() == 0)
+	return working.failure != nil && errors.Is(working.failure.cause, filesystem.ErrQuotaExceeded) &&
+		(!working.IsOnlyAppended() || current.GetSize() == 0)
 }

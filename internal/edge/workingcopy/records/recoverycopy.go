@@ -20,7 +20,7 @@ import (
 )
 
 // AppendRecoveryCopy logs draft as a conflict copy of the node's name that never becomes the head, atomically with otherWrites.
-// The copy of a companion is listed, and so is that of a workingcopy.IsRefusedRewrite.
+// The copy of a companion is listed, and so is one for which workingcopy.IsRefusedByQuota holds.
 func (f *Flushes) AppendRecoveryCopy(saved *nodes.Node, inode *api.Inode, draft *api.Draft, otherWrites ...replica.Record) (position uint64) {
 	return f.appendRecoveryRecord(saved, inode, &oplog.Record{Draft: draft}, otherWrites...)
 }
@@ -49,7 +49,7 @@ func (f *Flushes) appendRecoveryRecord(saved *nodes.Node, inode *api.Inode, reco
 	record.AppendTime, record.Mutation = f.monitor.Now(), &api.Mutation{
 		Key: key.Encode(), VersionId: f.monitor.GenerateID(), Inode: inode, EditSessionId: sessionID,
 		User: working.Editor(), SaveTime: f.monitor.ReadWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
-		Companion: f.edits.IsCompanion(key) || record.IsUnacknowledged && workingcopy.IsRefusedRewrite(saved, f.tree.GetView(saved.Key())),
+		Companion: f.edits.IsCompanion(key) || record.IsUnacknowledged && workingcopy.IsRefusedByQuota(saved, f.tree.GetView(saved.Key())),
 	}
 	if set != nil && !record.IsUnacknowledged {
 		set.MarkRecord(record)
