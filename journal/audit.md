@@ -640,7 +640,7 @@ Unpinned, the same load had 7 findings in 443 faults, instead of 377 in 478.
   recovered and read the failed transaction, and could not write. The error itself did not recur, so its cause is inferred. No database was damaged.
 - `history` lists some rejected saves under new numbers. The checker took them for stale commits.
 - One lease was granted to a request that an outage had delayed, after the repeated request had been answered. It stayed until a failover.
-- Each SQLite checkpoint that a quota refuses leaves a visible recovery copy, which is no valid database. The database is intact.
+- Each SQLite checkpoint that a quota refuses left a visible recovery copy, which is no valid database. The database is intact, and the copy is now only listed.
 
 ### Changes of the checker
 
