@@ -295,7 +295,7 @@ type SessionEnd struct {
 	IsAnswered      bool                   `protobuf:"varint,6,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
 	Error           string                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
 	Holder          *User                  `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
-	OpenTime        int64                  `protobuf:"varint,9,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	OpenTime        int64                  `protobuf:"varint,9,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"` // in a request: an edit session that has begun later is not ended
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

@@ -21,6 +21,7 @@ The outcome of an action was kept under an ID in the page's address. It can now 
 
 A flag on the hub's recall would be faster, but would add a case to the lease protocol, and a shared `flock` has leases of its own. The request is instead a record in the settings, which the holder's office
 reads within 2 s and answers in the same place. It then runs the same code as the local command. That costs three revisions of the settings, which every filer downloads, so it suits only actions at a person's pace.
+A request first named only the path, so one that a short outage delayed ended a session that had begun meanwhile. It now carries the latest time at which its session can have begun.
 The holder remembers an answer that it could not store, because repeating the request could end the user's next session.
 
 ## Faults of the console that remain

@@ -15,7 +15,7 @@ import (
 func (e *edge) endSession(client *filer.Client, request admin.EndSessionRequest) (admin.Lock, error) {
 	noSessionErr := fmt.Errorf("%q: office %q has no lock on it", "/"+request.Path, request.Office)
 	if request.Office == "" || request.Office == e.config.Office {
-		lock, err := client.EndSession(request.Path)
+		lock, err := client.EndSession(request.Path, time.Time{})
 		if noSessionErr = err; !errors.Is(err, filer.ErrNoSession) || request.Office != "" {
 			return lock, err
 		}
@@ -56,7 +56,7 @@ func (e *edge) answerSessionEnds() {
 	}
 	defer client.Close()
 	e.firm.AnswerSessionEnds(e.config.Office, func(request *api.SessionEnd) (admin.Lock, error) {
-		lock, err := client.EndSession(request.Path)
+		lock, err := client.EndSession(request.Path, time.Unix(0, request.OpenTime))
 		e.logger.Info("administrative action", "method", admin.EndSession.Name(), "from_office", request.RequesterOffice, "path", request.Path, "error", err)
 		return lock, err
 	})

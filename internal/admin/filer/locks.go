@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/admin"
@@ -71,8 +72,8 @@ func (c *Client) FindForeignLock(request admin.EndSessionRequest) (found *admin.
 }
 
 // EndSession ends an edit session of this office. The path need not exist: its program may have removed the file, and another
-// office may have moved its directory.
-func (c *Client) EndSession(sharePath string) (admin.Lock, error) {
+// office may have moved its directory. It keeps a session that has begun after latestOpenTime, unless that is zero.
+func (c *Client) EndSession(sharePath string, latestOpenTime time.Time) (admin.Lock, error) {
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
 		return admin.Lock{}, err
 	}
@@ -93,6 +94,9 @@ func (c *Client) EndSession(sharePath string) (admin.Lock, error) {
 			return admin.Lock{}, target.WrapError(fmt.Errorf("%w, and %w", filesystem.ErrNotFound, ErrNoSession))
 		}
 		return admin.Lock{}, target.WrapError(ErrNoSession)
+	}
+	if openTime := status.OpenFiles[index].OpenTime; !latestOpenTime.IsZero() && openTime.After(latestOpenTime) {
+		return admin.Lock{}, target.WrapError(fmt.Errorf("its edit session has begun after the request, at %s, and was not ended", admin.FormatTime(openTime)))
 	}
 	if err := c.view.FileSystem.EndSession(status.OpenFiles[index].Key); err != nil {
 		return admin.Lock{}, target.WrapError(err)

@@ -36,6 +36,9 @@ func findSessionEnd(settings *api.FirmSettings, id string) (index int) {
 // RequestSessionEnd waits until the office of lock has ended its edit session, and returns that session.
 func (s *Service) RequestSessionEnd(lock admin.Lock, requesterOffice string) (admin.Lock, error) {
 	request := &api.SessionEnd{Id: rand.Text(), Office: lock.Holder.Office, Path: lock.Path, RequesterOffice: requesterOffice, Time: time.Now().UnixNano()}
+	if request.OpenTime = request.Time; lock.OpenTime.After(time.Now()) { // the holder's clock is ahead
+		request.OpenTime = lock.OpenTime.UnixNano()
+	}
 	if err := s.updateSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) {
 		if findSessionEnd(settings, request.Id) >= 0 {
 			return false, nil
