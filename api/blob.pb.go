@@ -187,11 +187,14 @@ func (x *PutPackResponse) GetReceivedBytes() uint32 {
 
 type ReadChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // first request only
-	Chunks        []*ChunkRequest        `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`                                     // first request only
-	GrantedBytes  uint32                 `protobuf:"varint,3,opt,name=granted_bytes,json=grantedBytes,proto3" json:"granted_bytes,omitempty"`    // cumulative
-	IsBackground  bool                   `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`    // no user waits for the chunks; the latest request decides
-	ContinuesPack bool                   `protobuf:"varint,5,opt,name=continues_pack,json=continuesPack,proto3" json:"continues_pack,omitempty"` // first request only; the filer has just read from the first chunk's pack, so these chunks are probably not at its start
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`        // first request only
+	Chunks        []*ChunkRequest        `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`                                            // first request only
+	GrantedBytes  uint32                 `protobuf:"varint,3,opt,name=granted_bytes,json=grantedBytes,proto3" json:"granted_bytes,omitempty"`           // cumulative
+	IsBackground  bool                   `protobuf:"varint,4,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`           // no user waits for the chunks; the latest request decides
+	ContinuesPack bool                   `protobuf:"varint,5,opt,name=continues_pack,json=continuesPack,proto3" json:"continues_pack,omitempty"`        // first request only; the filer has just read from the first chunk's pack, so these chunks are probably not at its start
+	Datagrams     *DatagramOffer         `protobuf:"bytes,6,opt,name=datagrams,proto3" json:"datagrams,omitempty"`                                      // first request only; optional
+	DatagramRate  uint32                 `protobuf:"varint,7,opt,name=datagram_rate,json=datagramRate,proto3" json:"datagram_rate,omitempty"`           // bytes per second; the latest request decides
+	MissingShards []uint32               `protobuf:"varint,8,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"` // to be repaired on this stream
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,18 +264,170 @@ func (x *ReadChunksRequest) GetContinuesPack() bool {
 	return false
 }
 
+func (x *ReadChunksRequest) GetDatagrams() *DatagramOffer {
+	if x != nil {
+		return x.Datagrams
+	}
+	return nil
+}
+
+func (x *ReadChunksRequest) GetDatagramRate() uint32 {
+	if x != nil {
+		return x.DatagramRate
+	}
+	return 0
+}
+
+func (x *ReadChunksRequest) GetMissingShards() []uint32 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
+// DatagramOffer asks for the response's bytes in UDP packets. A hub node that does not accept it sends frames.
+type DatagramOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AddressToken  []byte                 `protobuf:"bytes,1,opt,name=address_token,json=addressToken,proto3" json:"address_token,omitempty"` // from the node's reply to a probe
+	TransferId    uint32                 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`     // for this transfer only
+	Loss          float32                `protobuf:"fixed32,4,opt,name=loss,proto3" json:"loss,omitempty"` // the share of lost packets that parity should replace, or zero for no parity
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatagramOffer) Reset() {
+	*x = DatagramOffer{}
+	mi := &file_blob_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatagramOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatagramOffer) ProtoMessage() {}
+
+func (x *DatagramOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_blob_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatagramOffer.ProtoReflect.Descriptor instead.
+func (*DatagramOffer) Descriptor() ([]byte, []int) {
+	return file_blob_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DatagramOffer) GetAddressToken() []byte {
+	if x != nil {
+		return x.AddressToken
+	}
+	return nil
+}
+
+func (x *DatagramOffer) GetTransferId() uint32 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *DatagramOffer) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DatagramOffer) GetLoss() float32 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
+// DatagramReport is in every response to an accepted offer. Grants then count shards, with parity. The filer ends the stream.
+type DatagramReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ParityCount    uint32                 `protobuf:"varint,1,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`                 // in each block
+	SentCount      uint32                 `protobuf:"varint,2,opt,name=sent_count,json=sentCount,proto3" json:"sent_count,omitempty"`                       // of shards; cumulative
+	RepairedShards []uint32               `protobuf:"varint,3,rep,packed,name=repaired_shards,json=repairedShards,proto3" json:"repaired_shards,omitempty"` // those in the frame
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DatagramReport) Reset() {
+	*x = DatagramReport{}
+	mi := &file_blob_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatagramReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatagramReport) ProtoMessage() {}
+
+func (x *DatagramReport) ProtoReflect() protoreflect.Message {
+	mi := &file_blob_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatagramReport.ProtoReflect.Descriptor instead.
+func (*DatagramReport) Descriptor() ([]byte, []int) {
+	return file_blob_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DatagramReport) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *DatagramReport) GetSentCount() uint32 {
+	if x != nil {
+		return x.SentCount
+	}
+	return 0
+}
+
+func (x *DatagramReport) GetRepairedShards() []uint32 {
+	if x != nil {
+		return x.RepairedShards
+	}
+	return nil
+}
+
 type ReadChunksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TotalBytes    uint32                 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"` // zero while the hub is still loading the chunks
 	Frame         []byte                 `protobuf:"bytes,2,opt,name=frame,proto3" json:"frame,omitempty"`
 	WindowBytes   uint32                 `protobuf:"varint,3,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"` // first response only; the connection's congestion window, or zero if unknown
+	Datagrams     *DatagramReport        `protobuf:"bytes,4,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChunksResponse) Reset() {
 	*x = ReadChunksResponse{}
-	mi := &file_blob_proto_msgTypes[4]
+	mi := &file_blob_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +439,7 @@ func (x *ReadChunksResponse) String() string {
 func (*ReadChunksResponse) ProtoMessage() {}
 
 func (x *ReadChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_blob_proto_msgTypes[4]
+	mi := &file_blob_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +452,7 @@ func (x *ReadChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunksResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunksResponse) Descriptor() ([]byte, []int) {
-	return file_blob_proto_rawDescGZIP(), []int{4}
+	return file_blob_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadChunksResponse) GetTotalBytes() uint32 {
@@ -321,6 +476,13 @@ func (x *ReadChunksResponse) GetWindowBytes() uint32 {
 	return 0
 }
 
+func (x *ReadChunksResponse) GetDatagrams() *DatagramReport {
+	if x != nil {
+		return x.Datagrams
+	}
+	return nil
+}
+
 type ReadPaddingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ByteCount     uint32                 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"` // at most 2 MiB
@@ -330,7 +492,7 @@ type ReadPaddingRequest struct {
 
 func (x *ReadPaddingRequest) Reset() {
 	*x = ReadPaddingRequest{}
-	mi := &file_blob_proto_msgTypes[5]
+	mi := &file_blob_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +504,7 @@ func (x *ReadPaddingRequest) String() string {
 func (*ReadPaddingRequest) ProtoMessage() {}
 
 func (x *ReadPaddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_blob_proto_msgTypes[5]
+	mi := &file_blob_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +517,7 @@ func (x *ReadPaddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPaddingRequest.ProtoReflect.Descriptor instead.
 func (*ReadPaddingRequest) Descriptor() ([]byte, []int) {
-	return file_blob_proto_rawDescGZIP(), []int{5}
+	return file_blob_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadPaddingRequest) GetByteCount() uint32 {
@@ -375,7 +537,7 @@ type ReadPaddingResponse struct {
 
 func (x *ReadPaddingResponse) Reset() {
 	*x = ReadPaddingResponse{}
-	mi := &file_blob_proto_msgTypes[6]
+	mi := &file_blob_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +549,7 @@ func (x *ReadPaddingResponse) String() string {
 func (*ReadPaddingResponse) ProtoMessage() {}
 
 func (x *ReadPaddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_blob_proto_msgTypes[6]
+	mi := &file_blob_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +562,7 @@ func (x *ReadPaddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPaddingResponse.ProtoReflect.Descriptor instead.
 func (*ReadPaddingResponse) Descriptor() ([]byte, []int) {
-	return file_blob_proto_rawDescGZIP(), []int{6}
+	return file_blob_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadPaddingResponse) GetPadding() []byte {
@@ -431,7 +593,7 @@ type DelayProbe struct {
 
 func (x *DelayProbe) Reset() {
 	*x = DelayProbe{}
-	mi := &file_blob_proto_msgTypes[7]
+	mi := &file_blob_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +605,7 @@ func (x *DelayProbe) String() string {
 func (*DelayProbe) ProtoMessage() {}
 
 func (x *DelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_blob_proto_msgTypes[7]
+	mi := &file_blob_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +618,7 @@ func (x *DelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelayProbe.ProtoReflect.Descriptor instead.
 func (*DelayProbe) Descriptor() ([]byte, []int) {
-	return file_blob_proto_rawDescGZIP(), []int{7}
+	return file_blob_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DelayProbe) GetFilerTime() int64 {
@@ -504,18 +666,33 @@ const file_blob_proto_rawDesc = "" +
 	"\n" +
 	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"8\n" +
 	"\x0fPutPackResponse\x12%\n" +
-	"\x0ereceived_bytes\x18\x01 \x01(\rR\rreceivedBytes\"\xda\x01\n" +
+	"\x0ereceived_bytes\x18\x01 \x01(\rR\rreceivedBytes\"\xdc\x02\n" +
 	"\x11ReadChunksRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x15.leasefs.ChunkRequestR\x06chunks\x12#\n" +
 	"\rgranted_bytes\x18\x03 \x01(\rR\fgrantedBytes\x12#\n" +
 	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12%\n" +
-	"\x0econtinues_pack\x18\x05 \x01(\bR\rcontinuesPack\"n\n" +
+	"\x0econtinues_pack\x18\x05 \x01(\bR\rcontinuesPack\x124\n" +
+	"\tdatagrams\x18\x06 \x01(\v2\x16.leasefs.DatagramOfferR\tdatagrams\x12#\n" +
+	"\rdatagram_rate\x18\a \x01(\rR\fdatagramRate\x12%\n" +
+	"\x0emissing_shards\x18\b \x03(\rR\rmissingShards\"{\n" +
+	"\rDatagramOffer\x12#\n" +
+	"\raddress_token\x18\x01 \x01(\fR\faddressToken\x12\x1f\n" +
+	"\vtransfer_id\x18\x02 \x01(\rR\n" +
+	"transferId\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x12\n" +
+	"\x04loss\x18\x04 \x01(\x02R\x04loss\"{\n" +
+	"\x0eDatagramReport\x12!\n" +
+	"\fparity_count\x18\x01 \x01(\rR\vparityCount\x12\x1d\n" +
+	"\n" +
+	"sent_count\x18\x02 \x01(\rR\tsentCount\x12'\n" +
+	"\x0frepaired_shards\x18\x03 \x03(\rR\x0erepairedShards\"\xa5\x01\n" +
 	"\x12ReadChunksResponse\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\rR\n" +
 	"totalBytes\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\fR\x05frame\x12!\n" +
-	"\fwindow_bytes\x18\x03 \x01(\rR\vwindowBytes\"3\n" +
+	"\fwindow_bytes\x18\x03 \x01(\rR\vwindowBytes\x125\n" +
+	"\tdatagrams\x18\x04 \x01(\v2\x17.leasefs.DatagramReportR\tdatagrams\"3\n" +
 	"\x12ReadPaddingRequest\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\rR\tbyteCount\"R\n" +
@@ -548,35 +725,39 @@ func file_blob_proto_rawDescGZIP() []byte {
 	return file_blob_proto_rawDescData
 }
 
-var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_blob_proto_goTypes = []any{
 	(*ChunkList)(nil),           // 0: leasefs.ChunkList
 	(*PutPackRequest)(nil),      // 1: leasefs.PutPackRequest
 	(*PutPackResponse)(nil),     // 2: leasefs.PutPackResponse
 	(*ReadChunksRequest)(nil),   // 3: leasefs.ReadChunksRequest
-	(*ReadChunksResponse)(nil),  // 4: leasefs.ReadChunksResponse
-	(*ReadPaddingRequest)(nil),  // 5: leasefs.ReadPaddingRequest
-	(*ReadPaddingResponse)(nil), // 6: leasefs.ReadPaddingResponse
-	(*DelayProbe)(nil),          // 7: leasefs.DelayProbe
-	(*EncodedChunk)(nil),        // 8: leasefs.EncodedChunk
-	(*ChunkRequest)(nil),        // 9: leasefs.ChunkRequest
+	(*DatagramOffer)(nil),       // 4: leasefs.DatagramOffer
+	(*DatagramReport)(nil),      // 5: leasefs.DatagramReport
+	(*ReadChunksResponse)(nil),  // 6: leasefs.ReadChunksResponse
+	(*ReadPaddingRequest)(nil),  // 7: leasefs.ReadPaddingRequest
+	(*ReadPaddingResponse)(nil), // 8: leasefs.ReadPaddingResponse
+	(*DelayProbe)(nil),          // 9: leasefs.DelayProbe
+	(*EncodedChunk)(nil),        // 10: leasefs.EncodedChunk
+	(*ChunkRequest)(nil),        // 11: leasefs.ChunkRequest
 }
 var file_blob_proto_depIdxs = []int32{
-	8, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
-	9, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
-	1, // 2: leasefs.Blob.PutPack:input_type -> leasefs.PutPackRequest
-	3, // 3: leasefs.Blob.ReadChunks:input_type -> leasefs.ReadChunksRequest
-	7, // 4: leasefs.Blob.MeasureDelay:input_type -> leasefs.DelayProbe
-	5, // 5: leasefs.Blob.ReadPadding:input_type -> leasefs.ReadPaddingRequest
-	2, // 6: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
-	4, // 7: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
-	7, // 8: leasefs.Blob.MeasureDelay:output_type -> leasefs.DelayProbe
-	6, // 9: leasefs.Blob.ReadPadding:output_type -> leasefs.ReadPaddingResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: leasefs.ChunkList.chunks:type_name -> leasefs.EncodedChunk
+	11, // 1: leasefs.ReadChunksRequest.chunks:type_name -> leasefs.ChunkRequest
+	4,  // 2: leasefs.ReadChunksRequest.datagrams:type_name -> leasefs.DatagramOffer
+	5,  // 3: leasefs.ReadChunksResponse.datagrams:type_name -> leasefs.DatagramReport
+	1,  // 4: leasefs.Blob.PutPack:input_type -> leasefs.PutPackRequest
+	3,  // 5: leasefs.Blob.ReadChunks:input_type -> leasefs.ReadChunksRequest
+	9,  // 6: leasefs.Blob.MeasureDelay:input_type -> leasefs.DelayProbe
+	7,  // 7: leasefs.Blob.ReadPadding:input_type -> leasefs.ReadPaddingRequest
+	2,  // 8: leasefs.Blob.PutPack:output_type -> leasefs.PutPackResponse
+	6,  // 9: leasefs.Blob.ReadChunks:output_type -> leasefs.ReadChunksResponse
+	9,  // 10: leasefs.Blob.MeasureDelay:output_type -> leasefs.DelayProbe
+	8,  // 11: leasefs.Blob.ReadPadding:output_type -> leasefs.ReadPaddingResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_blob_proto_init() }
@@ -591,7 +772,7 @@ func file_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_blob_proto_rawDesc), len(file_blob_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

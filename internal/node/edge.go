@@ -92,6 +92,9 @@ func (e *edge) start() error {
 	}
 	// On the control connection, a lost pacing probe would delay the calls behind it.
 	bulkOptions := bulk.Options{Probe: dialer.dialHub("pacing", 0, transport.DialOptions{}), MeasureOutage: e.controlConn.MeasureOutage, Logger: e.logger}
+	if bulkOptions.Datagrams, err = e.startDatagramClient(); err != nil {
+		return err
+	}
 	for index := range bulk.ConnectionCount {
 		bulkOptions.Connections = append(bulkOptions.Connections, dialer.dialHub("bulk", index, transport.DialOptions{IsBulk: true}))
 	}

@@ -63,6 +63,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	server.DeferHandshakes()
 	blobServer := blob.NewServer(blob.Options{
 		GetWindowBytes: transport.GetWindowBytes,
+		Datagrams:      p.startDatagramServer(),
 		Store:          objects,
 		GetOffice:      func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
 		Logger:         p.logger,

@@ -16,7 +16,7 @@ import (
 // remoteTunnelID is the routing table, the rule priority and the filter priority of a remote tunnel.
 const remoteTunnelID = 7446
 
-// AttachRemoteTunnel carries the TCP packets between this machine and servers on other machines through
+// AttachRemoteTunnel carries the TCP and UDP packets between this machine and servers on other machines through
 // the link. A machine can have one such tunnel, which closes with the link. Open connections to the servers are reset.
 //
 // Routing rules send outgoing packets to the TUN device, and they leave through a raw socket, which the
@@ -45,7 +45,7 @@ func (l *Link) AttachRemoteTunnel(servers []netip.AddrPort) error {
 	}
 	t := &tunnel{link: l, device: device}
 	t.classify = func(packet []byte) (Direction, bool) {
-		if !isTCP(packet) {
+		if !hasPorts(packet) {
 			return 0, false
 		}
 		if route.Src.Equal(packet[12:16]) {
@@ -108,20 +108,20 @@ func divertThroughDevice(name string, route netlink.Route, servers []netip.AddrP
 	}
 	for _, server := range servers {
 		host := netlink.NewIPNet(net.IP(server.Addr().AsSlice()))
-		rule := newRoutingRule()
-		rule.Dst, rule.IPProto, rule.Dport = host, unix.IPPROTO_TCP, netlink.NewRulePortRange(server.Port(), server.Port())
-		errs = append(errs,
-			netlink.RouteReplace(&netlink.Route{LinkIndex: device.Attrs().Index, Table: remoteTunnelID, Scope: netlink.SCOPE_LINK, Dst: host, Src: route.Src}),
-			netlink.RuleAdd(rule),
-			netlink.FilterAdd(&netlink.U32{
+		errs = append(errs, netlink.RouteReplace(&netlink.Route{LinkIndex: device.Attrs().Index, Table: remoteTunnelID, Scope: netlink.SCOPE_LINK, Dst: host, Src: route.Src}))
+		for _, protocol := range protocols {
+			rule := newRoutingRule()
+			rule.Dst, rule.IPProto, rule.Dport = host, int(protocol), netlink.NewRulePortRange(server.Port(), server.Port())
+			errs = append(errs, netlink.RuleAdd(rule), netlink.FilterAdd(&netlink.U32{
 				FilterAttrs: describeIngressFilter(route),
 				Sel: &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: []netlink.TcU32Key{
-					{Off: 8, Mask: 0x00ff0000, Val: unix.IPPROTO_TCP << 16},
+					{Off: 8, Mask: 0x00ff0000, Val: uint32(protocol) << 16},
 					{Off: 12, Mask: 0xffffffff, Val: binary.BigEndian.Uint32(server.Addr().AsSlice())},
 					{Off: 20, Mask: 0xffff0000, Val: uint32(server.Port()) << 16},
 				}},
 				Actions: []netlink.Action{netlink.NewMirredAction(device.Attrs().Index)},
 			}))
+		}
 	}
 	return errors.Join(errs...)
 }

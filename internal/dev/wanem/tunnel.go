@@ -133,13 +133,16 @@ func routeThroughDevice(name string, address, serverAddress netip.Addr) error {
 	)
 }
 
-func isTCP(packet []byte) bool {
-	return len(packet) >= 20 && packet[0]>>4 == 4 && packet[9] == unix.IPPROTO_TCP
+// protocols are those that a tunnel carries. Their headers start with the two ports.
+var protocols = []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP}
+
+func hasPorts(packet []byte) bool {
+	return len(packet) >= 20 && packet[0]>>4 == 4 && slices.Contains(protocols, packet[9])
 }
 
-// reflectPacket exchanges the addresses of an IPv4 TCP packet and returns its destination port.
+// reflectPacket exchanges the addresses of an IPv4 TCP or UDP packet and returns its destination port.
 func reflectPacket(packet []byte) (destinationPort uint16, ok bool) {
-	if !isTCP(packet) {
+	if !hasPorts(packet) {
 		return 0, false
 	}
 	headerSize := int(packet[0]&0x0f) * 4
@@ -178,7 +181,7 @@ func (t *tunnel) readPackets() {
 	}
 }
 
-// findDetour returns the detour to the server of an IPv4 TCP packet.
+// findDetour returns the detour to the server of an IPv4 TCP or UDP packet.
 func (t *tunnel) findDetour(packet []byte, direction Direction) time.Duration {
 	addressOffset, portOffset := 12, int(packet[0]&0x0f)*4
 	if direction == Up {

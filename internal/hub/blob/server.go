@@ -21,6 +21,7 @@ import (
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
 	"leasefs/internal/hub/admission"
+	"leasefs/internal/net/datagram"
 	"leasefs/internal/storage/objectstore"
 )
 
@@ -56,6 +57,7 @@ type Options struct {
 	GetOffice func(ctx context.Context) string
 	// GetWindowBytes returns the congestion window of a stream's connection, or 0.
 	GetWindowBytes func(ctx context.Context) uint32
+	Datagrams      *datagram.Server // optional
 	Logger         *slog.Logger
 }
 
@@ -148,6 +150,7 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 		origin.isBackground.Store(next.IsBackground)
 		if unread != nil {
 			next.FormatVersion, next.Chunks, next.ContinuesPack = unread.FormatVersion, unread.Chunks, unread.ContinuesPack
+			next.Datagrams, next.MissingShards = unread.Datagrams, append(unread.MissingShards[:min(len(unread.MissingShards), maxRepairCount)], next.MissingShards...)
 		}
 	})
 	request, err := requests.receive()
@@ -170,6 +173,9 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 		return err
 	}
 	defer bufferpool.Put(message) // Send has copied each frame
+	if sender := s.options.Datagrams.NewSender(request.Datagrams, message); sender != nil {
+		return (&datagramStream{stream: stream, requests: requests, sender: sender}).run(request)
+	}
 	// The first response is sent even without a grant, because it announces the size.
 	for sentBytes, windowBytes := 0, s.options.GetWindowBytes(stream.Context()); ; windowBytes = 0 {
 		end := max(sentBytes, min(len(message), int(request.GrantedBytes), sentBytes+frameBytes))
@@ -320,8 +326,13 @@ func newReceiver[Request, Response any](stream grpc.BidiStreamingServer[Request,
 	return r
 }
 
-func (r *receiver[Request]) receive() (*Request, error) {
+func (r *receiver[Request]) receive() (*Request, error) { return r.receiveUntil(nil) }
+
+// receiveUntil returns no request and no error at deadline.
+func (r *receiver[Request]) receiveUntil(deadline <-chan time.Time) (*Request, error) {
 	select {
+	case <-deadline:
+		return nil, nil //nolint:nilnil // see above
 	case request, ok := <-r.requests:
 		if !ok {
 			return nil, status.Errorf(codes.Aborted, "stream ended early: %v", r.err)

@@ -28,6 +28,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/channel"
 	"leasefs/internal/core/packstore"
+	"leasefs/internal/net/datagram"
 	"leasefs/internal/net/transport"
 )
 
@@ -65,6 +66,8 @@ type Options struct {
 	Connections []Connection
 	// Probe is a connection over the same link that carries nothing else.
 	Probe grpc.ClientConnInterface
+	// Datagrams, if set, carries the downloads while the link loses packets.
+	Datagrams *datagram.Client
 	// MeasureOutage, if set, returns for how long the hub has been unreachable, or 0.
 	MeasureOutage func() time.Duration
 	Logger        *slog.Logger
@@ -73,6 +76,7 @@ type Options struct {
 // Client implements packstore.Client.
 type Client struct {
 	logger             *slog.Logger
+	datagrams          *datagram.Client
 	measureOutage      func() time.Duration
 	startTime          time.Time
 	uploads, downloads *scheduler
@@ -94,7 +98,7 @@ var _ packstore.Client = (*Client)(nil)
 func NewClient(options Options) *Client {
 	c := &Client{logger: options.Logger, measureOutage: options.MeasureOutage, startTime: time.Now(), startSignal: make(chan struct{}, 1), warmUpSignal: make(chan struct{})}
 	c.uploads, c.downloads = newScheduler(c.startTime), newScheduler(c.startTime)
-	c.downloads.isDownlink = true
+	c.downloads.isDownlink, c.datagrams = true, options.Datagrams
 	c.recentPacks, _ = lru.New[string, struct{}](recentPackCount) // fails only for a size below one
 	if c.logger == nil {
 		c.logger = slog.Default()
@@ -105,6 +109,9 @@ func NewClient(options Options) *Client {
 	}
 	for _, cold := range c.connections {
 		c.tasks.Go(func() { c.runWarmUps(cold) })
+	}
+	if c.datagrams != nil {
+		c.tasks.Go(c.probeDatagramPaths)
 	}
 	c.tasks.Go(func() { c.runProber(api.NewBlobClient(options.Probe)) })
 	return c

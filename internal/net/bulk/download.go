@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
@@ -83,55 +85,116 @@ func (d *download) getSize() int {
 func (d *download) getPackID() string { return d.requests[d.nextIndex].GetChunk().GetPackId() }
 
 func (d *download) runAttempt(a *attempt) error {
-	request := &api.ReadChunksRequest{FormatVersion: api.FormatVersion, Chunks: d.requests[d.nextIndex:]}
-	request.ContinuesPack, _ = a.client.recentPacks.ContainsOrAdd(d.getPackID(), struct{}{})
-	buffer := bufferpool.Get(chunk.MaxSize + 2*frameBytes) // holds an incomplete chunk and the next frame
-	defer bufferpool.Put(buffer)
-	undecoded := buffer[:0]
-	receivedBytes := 0
+	requests := &requestSender{flow: a.flow, next: &api.ReadChunksRequest{FormatVersion: api.FormatVersion, Chunks: d.requests[d.nextIndex:]}}
+	requests.next.ContinuesPack, _ = a.client.recentPacks.ContainsOrAdd(d.getPackID(), struct{}{})
+	frames := &frameReader{download: d, attempt: a}
+	defer frames.close()
+	datagrams := d.startDatagramReader(a)
+	isOffered := datagrams != nil
+	if isOffered {
+		requests.next.Datagrams = datagrams.receiver.Offer
+	}
 	err := runStream(a, a.connection.blob.ReadChunks,
 		func(stream api.Blob_ReadChunksClient, grantedBytes int) error {
-			request.GrantedBytes, request.IsBackground = uint32(grantedBytes), !a.flow.isAwaited()
-			err := stream.Send(request)
-			request = &api.ReadChunksRequest{}
-			if grantedBytes == unlimitedGrant && d.onLastGrant != nil {
-				d.onLastGrant(a)
+			if grantedBytes == unlimitedGrant && d.onLastGrant != nil && !isOffered {
+				defer d.onLastGrant(a)
 			}
-			return err
+			return requests.sendGrant(stream, grantedBytes)
 		},
-		func(response *api.ReadChunksResponse) (err error) {
+		func(response *api.ReadChunksResponse) error {
 			defer bufferpool.Put(response.Frame)
-			if response.TotalBytes == 0 {
+			switch {
+			case response.TotalBytes == 0:
 				return nil
+			case response.Datagrams != nil && datagrams != nil:
+				missingShards, err := datagrams.receiver.AddReport(a.ctx, response)
+				requests.sendMissing(missingShards)
+				return err
 			}
-			if receivedBytes += len(response.Frame); receivedBytes > int(response.TotalBytes) || response.TotalBytes > maxResponseBytes {
-				return fmt.Errorf("received %d of total_bytes %d; the limit is %d", receivedBytes, response.TotalBytes, maxResponseBytes)
+			// The hub node has not accepted the offer.
+			err := datagrams.close()
+			if datagrams = nil; err != nil {
+				return err
 			}
-			if response.WindowBytes > 0 {
-				a.connection.recordHubWindow(response.WindowBytes)
-				a.flow.updateWindow(a.connection)
-			}
-			a.flow.recordProgress(receivedBytes, int(response.TotalBytes))
-			undecoded, err = d.deliverChunks(append(undecoded, response.Frame...))
-			if err == nil && d.nextIndex == len(d.requests) {
-				return io.EOF
-			}
-			return err
+			return frames.addResponse(response)
 		})
-	if d.nextIndex == len(d.requests) {
+	if err = cmp.Or(datagrams.close(), err); d.nextIndex == len(d.requests) {
 		return nil
 	}
 	return err
 }
 
-// deliverChunks delivers the complete chunks at the start of a partial ChunkList, and moves the rest to that start.
-func (d *download) deliverChunks(undecoded []byte) ([]byte, error) {
-	rest := undecoded
+// requestSender serializes the requests of one stream.
+type requestSender struct {
+	flow *flow
+
+	mutex  sync.Mutex
+	stream api.Blob_ReadChunksClient
+	next   *api.ReadChunksRequest
+}
+
+func (r *requestSender) sendGrant(stream api.Blob_ReadChunksClient, grantedBytes int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stream, r.next.GrantedBytes = stream, uint32(grantedBytes)
+	return r.sendLocked()
+}
+
+// sendMissing follows a grant. A failure aborts the stream, whose Recv returns the cause.
+func (r *requestSender) sendMissing(shards []uint32) {
+	if len(shards) > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.next.MissingShards = shards
+		_ = r.sendLocked()
+	}
+}
+
+func (r *requestSender) sendLocked() error {
+	request := r.next
+	request.IsBackground, request.DatagramRate = !r.flow.isAwaited(), uint32(maxGain*float64(r.flow.scheduler.publishedCapacity.Load()))
+	r.next = &api.ReadChunksRequest{GrantedBytes: request.GrantedBytes}
+	return r.stream.Send(request)
+}
+
+// frameReader delivers the chunks in a stream's frames.
+type frameReader struct {
+	download      *download
+	attempt       *attempt
+	undecoded     []byte // an incomplete chunk, with room for the next frame
+	receivedBytes int
+}
+
+// addResponse returns io.EOF after the last chunk.
+func (r *frameReader) addResponse(response *api.ReadChunksResponse) error {
+	if r.receivedBytes += len(response.Frame); r.receivedBytes > int(response.TotalBytes) || response.TotalBytes > maxResponseBytes {
+		return fmt.Errorf("received %d of total_bytes %d; the limit is %d", r.receivedBytes, response.TotalBytes, maxResponseBytes)
+	}
+	a := r.attempt
+	if response.WindowBytes > 0 {
+		a.connection.recordHubWindow(response.WindowBytes)
+		a.flow.updateWindow(a.connection)
+	}
+	a.flow.recordProgress(r.receivedBytes, int(response.TotalBytes))
+	if r.undecoded == nil {
+		r.undecoded = bufferpool.Get(chunk.MaxSize + 2*frameBytes)[:0]
+	}
+	r.undecoded = append(r.undecoded, response.Frame...)
+	rest, err := r.download.deliverChunks(r.undecoded)
+	r.undecoded = append(r.undecoded[:0], rest...)
+	return err
+}
+
+func (r *frameReader) close() { bufferpool.Put(r.undecoded) }
+
+// deliverChunks delivers the complete chunks at the start of a partial ChunkList, and returns the rest. It returns
+// io.EOF after the last chunk.
+func (d *download) deliverChunks(rest []byte) ([]byte, error) {
 	for d.nextIndex < len(d.requests) {
 		var encoded *api.EncodedChunk
 		var err error
 		if encoded, rest, err = wire.ConsumeChunk(rest); errors.Is(err, io.ErrUnexpectedEOF) {
-			break
+			return rest, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("decode chunk list: %w", err)
 		}
@@ -142,5 +205,5 @@ func (d *download) deliverChunks(undecoded []byte) ([]byte, error) {
 			d.nextIndex++
 		}
 	}
-	return append(undecoded[:0], rest...), nil
+	return rest, io.EOF
 }

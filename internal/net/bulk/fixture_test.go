@@ -36,6 +36,7 @@ type fixture struct {
 	listeners []*memnet.Listener
 	servers   []*transport.Server
 	store     *hookedStore
+	packets   packetFilter // of the hub nodes with real sockets
 	dial      func(firstHubIndex int, isBulk bool) *transport.Conn
 }
 
@@ -102,6 +103,7 @@ func startHubs(t testing.TB, dial func(context.Context, string, string) (net.Con
 		server := transport.NewServer(credentials, transport.AnyEdge)
 		api.RegisterBlobServer(server.Allow(transport.AnyEdge), blob.NewServer(blob.Options{
 			GetWindowBytes: transport.GetWindowBytes,
+			Datagrams:      f.packets.startServer(t, listener.Addr()),
 			Store:          f.store, Logger: slog.New(slog.DiscardHandler),
 			GetOffice: func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
 		}))
@@ -128,7 +130,11 @@ func (f *fixture) startClient(t testing.TB) {
 	for index := range ConnectionCount {
 		connections = append(connections, f.dial(index%testHubCount, true))
 	}
-	f.Client = NewClient(Options{Connections: connections, Probe: f.dial(0, false)})
+	options := Options{Connections: connections, Probe: f.dial(0, false)}
+	if f.listeners == nil {
+		options.Datagrams = startDatagramClient(t)
+	}
+	f.Client = NewClient(options)
 	t.Cleanup(f.Close)
 }
 

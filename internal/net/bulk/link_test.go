@@ -79,6 +79,7 @@ func BenchmarkSaturatedLink(b *testing.B) {
 
 func measureSaturatedLink(b *testing.B, f *emulatedFixture, direction wanem.Direction) {
 	awaited, conditions := newTestPack(16), f.link.Conditions()
+	f.StartWarmUps()
 	require.NoError(b, f.PutPack(b.Context(), awaited.id, awaited.chunks, ordinaryPriority))
 	ordinary, s := awaited, f.downloads
 	if direction == wanem.Up {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -134,8 +135,9 @@ func (c *Conn) isHealthy() bool {
 
 // Usage describes a TCP connection.
 type Usage struct {
-	Node                     string        // at the other end
-	StartTime                time.Duration // identifies the TCP connection
+	Node                     string         // at the other end
+	StartTime                time.Duration  // identifies the TCP connection
+	Address                  netip.AddrPort // of that node, as dialed
 	SentBytes, ReceivedBytes uint64
 	MinRoundTrip             time.Duration // as TCP sees it, so only as far as a proxy
 	WindowBytes              uint32        // the congestion window for sending, or 0 if it is unknown
@@ -148,6 +150,9 @@ func (c *Conn) GetUsage() (usage Usage) {
 	defer c.mutex.Unlock()
 	if c.active != nil && c.active.socket.readTime.Load() > c.active.noticeTime.Load() {
 		usage.Node, usage.StartTime = c.active.peer.Node, c.active.startTime
+		if address, isTCP := c.active.tcpConn.RemoteAddr().(*net.TCPAddr); isTCP {
+			usage.Address = address.AddrPort()
+		}
 		usage.SentBytes, usage.ReceivedBytes = c.active.mirrored.getOffsets()
 		info := readTCPInfo(c.active.tcpConn)
 		usage.MinRoundTrip, usage.WindowBytes = time.Duration(info.Min_rtt)*time.Microsecond, getWindowBytes(info)
