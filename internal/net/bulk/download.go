@@ -39,10 +39,7 @@ func (c *Client) ReadChunks(ctx context.Context, requests []*api.ChunkRequest, g
 				break
 			}
 		}
-		err := c.downloadWithCopy(ctx, requests[start:end], getPriority, func(index int, encoded *api.EncodedChunk) error {
-			return deliver(start+index, encoded)
-		})
-		if err != nil {
+		if err := c.runTransfer(ctx, c.downloads.addFlow(getPriority), &download{requests: requests[:end], nextIndex: start, deliver: deliver}); err != nil {
 			return fmt.Errorf("download %d chunks: %w", len(requests), err)
 		}
 	}
@@ -64,14 +61,11 @@ func estimateSize(request *api.ChunkRequest) int {
 	return length + chunkOverheadBytes
 }
 
-type deliverFunc = func(index int, chunk *api.EncodedChunk) error
-
 // download fetches requests[nextIndex:].
 type download struct {
-	requests    []*api.ChunkRequest
-	nextIndex   int
-	deliver     deliverFunc
-	onLastGrant func(*attempt) // optional
+	requests  []*api.ChunkRequest
+	nextIndex int
+	deliver   func(index int, chunk *api.EncodedChunk) error
 }
 
 func (d *download) getSize() int {
@@ -90,17 +84,11 @@ func (d *download) runAttempt(a *attempt) error {
 	frames := &frameReader{download: d, attempt: a}
 	defer frames.close()
 	datagrams := d.startDatagramReader(a)
-	isOffered := datagrams != nil
-	if isOffered {
+	if datagrams != nil {
 		requests.next.Datagrams = datagrams.receiver.Offer
 	}
 	err := runStream(a, a.connection.blob.ReadChunks,
-		func(stream api.Blob_ReadChunksClient, grantedBytes int) error {
-			if grantedBytes == unlimitedGrant && d.onLastGrant != nil && !isOffered {
-				defer d.onLastGrant(a)
-			}
-			return requests.sendGrant(stream, grantedBytes)
-		},
+		requests.sendGrant,
 		func(response *api.ReadChunksResponse) error {
 			defer bufferpool.Put(response.Frame)
 			switch {

@@ -119,8 +119,6 @@ type flow struct {
 
 	priority   packstore.Priority
 	connection *connection // nil until the attempt starts
-	// expiryTime, unless 0, is the last time at which the first byte is of use. That of each later byte is earlier by its link time.
-	expiryTime time.Duration
 	isStartDue bool
 	isStarted  bool // takeGrant has returned
 	// slowStartBytes is the congestion window of a connection in slow start when the attempt started, or else 0.
@@ -138,10 +136,7 @@ func (f *flow) isPrefetch() bool {
 }
 
 // needsGrant is called with the mutex held.
-func (f *flow) needsGrant() bool {
-	s := f.scheduler
-	return f.grantedBytes < f.totalBytes && (f.expiryTime == 0 || float64(f.grantedBytes) < s.pacer.capacity*(f.expiryTime-s.tokenTime).Seconds())
-}
+func (f *flow) needsGrant() bool { return f.grantedBytes < f.totalBytes }
 
 // isInWindow reports whether TCP would send another grant at once. In slow start its window grows by the delivered
 // bytes. Grants beyond it would idle the link now, and fill the router's queue later.
