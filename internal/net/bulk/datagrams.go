@@ -11,7 +11,7 @@ import (
 const (
 	datagramProbeInterval = time.Second
 	// A batch starts a round trip and preloadTime before its grants, and arrives a round trip after them. A repair takes
-	// about repairRoundTrips more, with its own losses. Only a batch that is closer than that to the end of an awaited file needs parity.
+	// about repairRoundTrips more, with its own losses.
 	repairRoundTrips = 2
 	batchBytes       = 1 << 20
 )
@@ -31,10 +31,20 @@ func (c *Client) probeDatagramPaths() {
 	}
 }
 
+// needsParity reports whether a repair would delay a reader: at the end of its file, or while too little is requested to
+// keep the link busy, since the read-ahead grows only with the bytes that are read.
 func (f *flow) needsParity() bool {
 	priority, s := f.getPriority(), f.scheduler
-	leadTime := (2+repairRoundTrips)*time.Duration(s.publishedRoundTrip.Load()) + preloadTime
-	return priority.Class == packstore.ClassAwaited && float64(priority.RemainingBytes) < float64(s.publishedCapacity.Load())*leadTime.Seconds()+2*batchBytes
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	requestedBytes := 0
+	for _, other := range s.flows {
+		if other.priority.Class == packstore.ClassAwaited {
+			requestedBytes += other.totalBytes - other.deliveredBytes
+		}
+	}
+	leadBytes := s.pacer.capacity*((2+repairRoundTrips)*s.pacer.roundTrip+preloadTime).Seconds() + 2*batchBytes
+	return priority.Class == packstore.ClassAwaited && float64(min(priority.RemainingBytes, uint64(requestedBytes))) < leadBytes
 }
 
 // datagramReader delivers the chunks of an attempt as its receiver assembles them, and then cancels the attempt.
