@@ -60,8 +60,8 @@ type Report struct {
 	series          []*series
 	metrics         []metric
 	violationCounts map[string]int
-	examples        []string
-	slowOperations  []slowOperation // slowest first
+	examples        map[string][]string // by kind
+	slowOperations  []slowOperation     // slowest first
 }
 
 type parameter struct {
@@ -112,7 +112,7 @@ func FormatDuration(duration time.Duration) string {
 
 // New returns an empty report.
 func New(scenario string) *Report {
-	r := &Report{Scenario: scenario, violationCounts: map[string]int{}}
+	r := &Report{Scenario: scenario, violationCounts: map[string]int{}, examples: map[string][]string{}}
 	for _, kind := range violationKinds {
 		r.violationCounts[kind] = 0
 	}
@@ -160,10 +160,20 @@ func (r *Report) RecordError(label string, err error) bool {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.violationCounts[kind]++; r.violationCounts[kind] <= MaxExampleCount {
-		r.examples = append(r.examples, label+": "+err.Error())
-	}
+	r.violationCounts[kind]++
+	r.addExamplesLocked(kind, label+": "+err.Error())
 	return true
+}
+
+func (r *Report) addExamplesLocked(kind string, examples ...string) {
+	r.examples[kind] = append(r.examples[kind], examples[:min(len(examples), MaxExampleCount-len(r.examples[kind]))]...)
+}
+
+func (r *Report) listExamples() (examples []string) {
+	for _, kind := range violationKinds {
+		examples = append(examples, r.examples[kind]...)
+	}
+	return examples
 }
 
 // RecordOperation adds a sample, which is InfiniteDuration if err is not nil, and records err.
@@ -257,7 +267,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, kind := range violationKinds {
 		fmt.Fprintf(table, "%s\t%d\n", kind, r.violationCounts[kind])
 	}
-	for _, example := range r.examples {
+	for _, example := range r.listExamples() {
 		fmt.Fprintln(table, example)
 	}
 	return errors.Join(err, table.Flush())
@@ -272,7 +282,7 @@ func (r *Report) WriteJSON(output io.Writer) error {
 	return encoder.Encode(map[string]any{
 		"format_version": reportFormatVersion, "scenario": r.Scenario, "parameters": r.parameters, "tables": r.tables,
 		"series": r.summarizeLocked(), "metrics": r.metrics, "violations": r.violationCounts,
-		"violation_examples": r.examples, "slowest_operations": r.slowOperations,
+		"violation_examples": r.listExamples(), "slowest_operations": r.slowOperations,
 	})
 }
 

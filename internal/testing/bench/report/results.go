@@ -6,7 +6,7 @@ import "time"
 type Results struct {
 	Series          []seriesSamples
 	ViolationCounts map[string]int
-	Examples        []string
+	Examples        map[string][]string // by kind
 }
 
 type seriesSamples struct {
@@ -22,7 +22,7 @@ func (r *Report) TakeResults() Results {
 	for _, s := range r.series {
 		taken.Series = append(taken.Series, seriesSamples{s.name, s.samples})
 	}
-	r.series, r.violationCounts, r.examples = nil, map[string]int{}, nil
+	r.series, r.violationCounts, r.examples = nil, map[string]int{}, map[string][]string{}
 	return taken
 }
 
@@ -35,9 +35,8 @@ func (r *Report) AddResults(parts []Results) {
 		r.mutex.Lock()
 		for kind, count := range part.ViolationCounts {
 			r.violationCounts[kind] += count
+			r.addExamplesLocked(kind, part.Examples[kind]...)
 		}
-		r.examples = append(r.examples, part.Examples...)
-		r.examples = r.examples[:min(len(r.examples), MaxExampleCount*len(violationKinds))]
 		r.mutex.Unlock()
 	}
 }
