@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -89,8 +90,27 @@ func (l Layout) findBlock(index int) block {
 
 // newCode returns the FFT-based code, which inverts no matrix.
 func (l Layout) newCode(b block) (reedsolomon.Encoder, error) {
-	return reedsolomon.New(b.dataCount, l.ParityCount, reedsolomon.WithLeopardGF(true))
+	return reedsolomon.New(b.dataCount, l.ParityCount, reedsolomon.WithLeopardGF(true), reedsolomon.WithWorkAllocator(&workBuffers))
 }
+
+// workBuffers serves all codes. By default each has a pool of its own, and so allocates up to 8 MiB for one block.
+var workBuffers workAllocator
+
+type workAllocator struct{ pool sync.Pool }
+
+func (a *workAllocator) Get(count, size int) [][]byte {
+	pooled, _ := a.pool.Get().(*[][]byte)
+	if pooled == nil || cap(*pooled) < count || cap((*pooled)[0]) < size {
+		return reedsolomon.AllocAligned(max(count, maxBlockDataCount+maxParityCount), size)[:count]
+	}
+	buffers := (*pooled)[:count]
+	for index := range buffers {
+		buffers[index] = buffers[index][:size]
+	}
+	return buffers
+}
+
+func (a *workAllocator) Put(buffers [][]byte) { a.pool.Put(&buffers) }
 
 type header struct {
 	transferID uint32
