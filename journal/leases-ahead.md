@@ -65,4 +65,7 @@ The trees had 100, 2,000 and 4,000 files, so the last two columns do not isolate
 - **The hub's CPU time.** Each deletion or change of mode is a commit of its own, which costs the three nodes 3 to 5 ms.
 - **A restore of an overwritten tree** took 61 s instead of 114 s for 250 files. Probably its reads between two directories end each burst. It knows its names, and could ask for them directly.
 - **Slow programs.** One that spends more than 0.3 s on each part makes no burst, and pays a move for each.
+- **A tree of more than 4,096 files whose directories are visited in another order than that of their listing.** The budget fills with the wrong ones, and most directories cost a round trip.
+  On simulated time at 100 ms, deleting 10,000 foreign files in 500 directories takes 3.0 s in the listed order and 62 s in numeric order; 1,000 files take 1.4 s in numeric order.
+  The CPU time for each file is 1 to 2 ms at both sizes, and a profile shows nothing superlinear. No run of `tree-changes` with 10,000 files has been completed.
 - **A directory of more than 4,096 files that is changed in random order** misses until most of the rest fits in the budget.
