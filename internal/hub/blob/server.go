@@ -33,7 +33,9 @@ const (
 	maxMessageBytes = chunk.MaxPackSize + 1<<20
 	frameBytes      = 64 << 10
 
-	heartbeatInterval = 500 * time.Millisecond
+	// The first heartbeat is early, because it tells the filer that its grants are not in use.
+	firstHeartbeatDelay = 100 * time.Millisecond
+	heartbeatInterval   = 500 * time.Millisecond
 	// A stream fails when the store has completed no request of any stream for storeStallTimeout. One request that
 	// hangs among others that do not is bounded by storeTimeout.
 	storeStallTimeout = 20 * time.Second
@@ -147,7 +149,9 @@ func (s *Server) ReadChunks(stream api.Blob_ReadChunksServer) error {
 func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	origin := s.newCaller(stream.Context())
 	requests := newReceiver(stream, func(unread, next *api.ReadChunksRequest) {
-		origin.isBackground.Store(next.IsBackground)
+		if origin.isBackground.Swap(next.IsBackground) && !next.IsBackground {
+			s.store.update(func() {}) // its queued requests may start now
+		}
 		if unread != nil {
 			next.FormatVersion, next.Chunks, next.ContinuesPack = unread.FormatVersion, unread.Chunks, unread.ContinuesPack
 			next.Datagrams, next.MissingShards = unread.Datagrams, append(unread.MissingShards[:min(len(unread.MissingShards), maxRepairCount)], next.MissingShards...)
@@ -272,7 +276,7 @@ func (s *Server) runWithHeartbeat(ctx context.Context, origin *caller, memory *a
 		memory.Release()
 		result <- err
 	}()
-	for ticks := time.Tick(heartbeatInterval); ; {
+	for ticks := time.After(firstHeartbeatDelay); ; ticks = time.After(heartbeatInterval) {
 		select {
 		case err := <-result:
 			return err

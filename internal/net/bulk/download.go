@@ -93,6 +93,7 @@ func (d *download) runAttempt(a *attempt) error {
 			defer bufferpool.Put(response.Frame)
 			switch {
 			case response.TotalBytes == 0:
+				requests.handleHeartbeat()
 				return nil
 			case response.Datagrams != nil && datagrams != nil:
 				missingShards, err := datagrams.receiver.AddReport(a.ctx, response)
@@ -116,9 +117,10 @@ func (d *download) runAttempt(a *attempt) error {
 type requestSender struct {
 	flow *flow
 
-	mutex  sync.Mutex
-	stream api.Blob_ReadChunksClient
-	next   *api.ReadChunksRequest
+	mutex        sync.Mutex
+	stream       api.Blob_ReadChunksClient
+	next         *api.ReadChunksRequest
+	isBackground bool // as the hub was last told
 }
 
 func (r *requestSender) sendGrant(stream api.Blob_ReadChunksClient, grantedBytes int) error {
@@ -138,10 +140,21 @@ func (r *requestSender) sendMissing(shards []uint32) {
 	}
 }
 
+// handleHeartbeat keeps a download that the hub has not loaded yet from delaying a reader. No grant may follow that would carry its new priority.
+func (r *requestSender) handleHeartbeat() {
+	isAwaited := r.flow.isAwaited()
+	r.flow.scheduler.update(func() { r.flow.isDeferred = !isAwaited })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isAwaited && r.isBackground {
+		_ = r.sendLocked() // as in sendMissing
+	}
+}
+
 func (r *requestSender) sendLocked() error {
 	request := r.next
 	request.IsBackground, request.DatagramRate = !r.flow.isAwaited(), uint32(maxGain*float64(r.flow.scheduler.publishedCapacity.Load()))
-	r.next = &api.ReadChunksRequest{GrantedBytes: request.GrantedBytes}
+	r.next, r.isBackground = &api.ReadChunksRequest{GrantedBytes: request.GrantedBytes}, request.IsBackground
 	return r.stream.Send(request)
 }
 

@@ -121,6 +121,8 @@ type flow struct {
 	connection *connection // nil until the attempt starts
 	isStartDue bool
 	isStarted  bool // takeGrant has returned
+	// isDeferred means that the hub has queued a download that nobody awaits, so its grants do not occupy the link.
+	isDeferred bool
 	// slowStartBytes is the congestion window of a connection in slow start when the attempt started, or else 0.
 	slowStartBytes int
 	totalBytes     int
@@ -163,12 +165,14 @@ func (s *scheduler) update(change func()) {
 	s.tokenTime = now
 	quantumBytes := min(maxQuantumBytes, max(minQuantumBytes, int(rate*quantumTime.Seconds())))
 	isEligible := func(f *flow) bool {
-		return f.needsGrant() && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
+		return f.needsGrant() && !f.isDeferred && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
 			(!f.isPrefetch() && f.priority.Class != classPadding || s.throttle.allowsGrant(now))
 	}
 	freeWindowBytes := s.pacer.computeWindow()
 	for _, f := range s.flows {
-		freeWindowBytes -= f.grantedBytes - f.deliveredBytes
+		if !f.isDeferred {
+			freeWindowBytes -= f.grantedBytes - f.deliveredBytes
+		}
 		if s.tokenBytes > 0 && f.needsGrant() {
 			f.priority = f.getPriority()
 		}
@@ -283,7 +287,7 @@ func (f *flow) restart(totalBytes int) {
 		f.scheduler.usage.deliveredBytes += int64(f.takenBytes - f.deliveredBytes)
 		f.scheduler.chargeLocked(f.takenBytes - f.grantedBytes)
 		f.totalBytes, f.grantedBytes, f.takenBytes, f.deliveredBytes = totalBytes, 0, 0, 0
-		f.connection, f.isStartDue, f.isStarted, f.slowStartBytes = nil, false, false, 0
+		f.connection, f.isStartDue, f.isStarted, f.isDeferred, f.slowStartBytes = nil, false, false, false, 0
 	})
 }
 
@@ -302,7 +306,7 @@ func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 		deliveredBytes = min(deliveredBytes, f.takenBytes)
 		f.scheduler.usage.deliveredBytes += int64(deliveredBytes - f.deliveredBytes)
 		f.scheduler.classBytes[f.priority.Class] += uint64(max(0, deliveredBytes-f.deliveredBytes))
-		f.deliveredBytes = deliveredBytes
+		f.deliveredBytes, f.isDeferred = deliveredBytes, false
 	})
 }
 
