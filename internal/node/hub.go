@@ -62,11 +62,12 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 	server.SetRegion(hubConfig.Region)
 	server.DeferHandshakes()
 	blobServer := blob.NewServer(blob.Options{
-		GetWindowBytes: transport.GetWindowBytes,
-		Datagrams:      p.startDatagramServer(),
-		Store:          objects,
-		GetOffice:      func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
-		Logger:         p.logger,
+		GetWindowBytes:    transport.GetWindowBytes,
+		Datagrams:         p.startDatagramServer(),
+		Store:             objects,
+		GetOffice:         func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
+		Logger:            p.logger,
+		MeasureQueueDelay: peers.measureQueueDelay,
 	})
 	hubNode, err := hub.NewNode(hub.Config{
 		Node:          hubConfig.Name,

@@ -21,6 +21,7 @@ type datagramStream struct {
 	stream   api.Blob_ReadChunksServer
 	requests *receiver[api.ReadChunksRequest]
 	sender   *datagram.Sender
+	egress   *egressLimiter
 
 	reportTimer <-chan time.Time // nil while all sent shards are reported
 	repairCount int
@@ -45,7 +46,9 @@ func (d *datagramStream) run(request *api.ReadChunksRequest) (err error) {
 }
 
 func (d *datagramStream) sendGranted(request *api.ReadChunksRequest) (err error) {
-	for end := min(d.sender.GetShardCount(), int(request.GrantedBytes/datagram.ShardBytes)); d.sender.SentCount < end && err == nil; {
+	end := min(d.sender.GetShardCount(), int(request.GrantedBytes/datagram.ShardBytes))
+	err = d.egress.wait(d.stream.Context(), (end-d.sender.SentCount)*datagram.ShardBytes)
+	for d.sender.SentCount < end && err == nil {
 		if err := d.sender.SendNext(d.stream.Context(), request.DatagramRate); err != nil {
 			return err
 		}

@@ -61,6 +61,8 @@ type Options struct {
 	GetWindowBytes func(ctx context.Context) uint32
 	Datagrams      *datagram.Server // optional
 	Logger         *slog.Logger
+	// MeasureQueueDelay, if set, returns for how long this node's packets wait in the network. It does not block.
+	MeasureQueueDelay func() time.Duration
 }
 
 // Server implements api.BlobServer.
@@ -69,6 +71,7 @@ type Server struct {
 	options Options
 	store   *limitedStore
 	packs   *packRepository
+	egress  *egressLimiter
 	budget  *admission.Budget
 }
 
@@ -78,7 +81,10 @@ func NewServer(options Options) *Server {
 		options.Logger = slog.Default()
 	}
 	store := newLimitedStore(options.Store)
-	return &Server{options: options, store: store, packs: newPackRepository(store), budget: admission.NewBudget(budgetBytes)}
+	return &Server{
+		options: options, store: store, packs: newPackRepository(store), budget: admission.NewBudget(budgetBytes),
+		egress: newEgressLimiter(options.MeasureQueueDelay),
+	}
 }
 
 // PutPack receives, verifies and stores one pack.
@@ -178,11 +184,14 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	}
 	defer bufferpool.Put(message) // Send has copied each frame
 	if sender := s.options.Datagrams.NewSender(request.Datagrams, message); sender != nil {
-		return (&datagramStream{stream: stream, requests: requests, sender: sender}).run(request)
+		return (&datagramStream{stream: stream, requests: requests, sender: sender, egress: s.egress}).run(request)
 	}
 	// The first response is sent even without a grant, because it announces the size.
 	for sentBytes, windowBytes := 0, s.options.GetWindowBytes(stream.Context()); ; windowBytes = 0 {
 		end := max(sentBytes, min(len(message), int(request.GrantedBytes), sentBytes+frameBytes))
+		if err := s.egress.wait(stream.Context(), end-sentBytes); err != nil {
+			return err
+		}
 		err := stream.Send(&api.ReadChunksResponse{TotalBytes: uint32(len(message)), Frame: message[sentBytes:end], WindowBytes: windowBytes})
 		if sentBytes = end; err != nil || sentBytes == len(message) {
 			return err
@@ -214,6 +223,9 @@ func (s *Server) MeasureDelay(stream api.Blob_MeasureDelayServer) error {
 func (s *Server) ReadPadding(ctx context.Context, request *api.ReadPaddingRequest) (*api.ReadPaddingResponse, error) {
 	if request.ByteCount > uint32(len(padding)) {
 		return nil, status.Errorf(codes.InvalidArgument, "byte_count %d exceeds %d", request.ByteCount, len(padding))
+	}
+	if err := s.egress.wait(ctx, int(request.ByteCount)); err != nil {
+		return nil, err
 	}
 	return &api.ReadPaddingResponse{Padding: padding[:request.ByteCount], WindowBytes: s.options.GetWindowBytes(ctx)}, nil
 }
