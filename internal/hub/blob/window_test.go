@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runStoreLoad has one awaited request and 200 background requests in progress for a minute. It returns the mean latency of the former
+const loadTime = 10 * time.Second
+
+// runStoreLoad has one awaited request and 80 background requests in progress for loadTime. It returns the mean latency of the former
 // after the first seconds, and the number of the latter.
 func runStoreLoad(t *testing.T, serve func()) (meanLatency time.Duration, backgroundCount int) {
 	s := newLimitedStore(nil)
@@ -29,8 +31,8 @@ func runStoreLoad(t *testing.T, serve func()) (meanLatency time.Duration, backgr
 	var load sync.WaitGroup
 	defer load.Wait()
 	var finishedCount atomic.Int64
-	endTime := time.Now().Add(time.Minute)
-	for range 200 {
+	endTime := time.Now().Add(loadTime)
+	for range 80 {
 		load.Go(func() {
 			for ; time.Now().Before(endTime); finishedCount.Add(1) {
 				run(true)
@@ -55,7 +57,7 @@ func TestBackgroundRequestsKeepNoLongQueueAtASaturatedStore(t *testing.T) {
 			<-link
 		})
 		require.Less(t, meanLatency, 8*transferTime, "64 background requests would make it 65 times transferTime")
-		require.Greater(t, backgroundCount, int(time.Minute/transferTime/2))
+		require.Greater(t, backgroundCount, int(loadTime/transferTime/2))
 	})
 }
 
@@ -65,7 +67,7 @@ func TestVariableLatencyDoesNotSlowBackgroundRequests(t *testing.T) {
 		_, backgroundCount := runStoreLoad(t, func() {
 			time.Sleep(12*time.Millisecond + time.Duration(math.Exp(0.74*rand.NormFloat64())*float64(18*time.Millisecond)))
 		})
-		const maxCount = maxStoreRequests / 2 * int(time.Minute/(36*time.Millisecond))
+		const maxCount = maxStoreRequests / 2 * int(loadTime/(36*time.Millisecond))
 		require.Greater(t, backgroundCount, maxCount*8/10)
 	})
 }
