@@ -69,7 +69,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [One log for records and small saves](write-path.md)
 - [Shared checkpoints for SMB writes](shared-checkpoints.md) †
 - [SMB writes are answered from memory](held-writes.md)
-- [How soon a failure is noticed](failure-detection.md)
+- [How soon a failure is noticed](failure-detection.md) †
 - [A filer that gets too little CPU time](starvation.md)
 
 ## A filer's speed
@@ -108,12 +108,13 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Uploading during the write, and downloading during the upload](early-upload-and-cut-through.md)
 - [Pacing bulk transfers](bulk-pacing.md) †
 - [Making TCP send when the pacer says](real-tcp.md) †
-- [An awaited download in one round trip and its link time](awaited-downloads.md)
+- [An awaited download in one round trip and its link time](awaited-downloads.md) †
 - [Which bytes a filer downloads first](download-priority.md)
 - [How much a filer has in flight](transfer-windows.md)
 - [Mirroring small writes on a path that loses packets](control-under-loss.md)
 - [Detecting a dead connection, and replacing it](connection-liveness.md)
 - [How many commits an office has in flight](commit-concurrency.md)
+- [Downloads as datagrams with parity](datagram-downloads.md)
 
 ## Cache and prefetch
 
@@ -136,6 +137,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [A hub with 50 million entries](large-namespace.md)
 - [Adding and removing hub nodes](hub-membership.md)
 - [How a hub node finds out that its disk is old or empty](hub-disk-verification.md)
+- [Leaders follow demand, filers use the nearest region, and Raft calls overlap](regions.md)
 
 ## Object store and recovery
 
@@ -148,6 +150,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Reclaiming leases after a restore](lease-reclaim.md)
 - [Only the object store defines a commit](archived-commits.md)
 - [Backing up the object store](backups.md)
+- [An outage of the object store fails only the opens that need it, and soon](store-outage.md)
 
 ## Administration
 
@@ -197,6 +200,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Getting through ten minutes](ten-minute-peak.md)
 - [The peak at full size](full-size-peak.md)
 - [Earlier results](earlier-results.md)
+- [The corrupt reads of a peak without a standby were the benchmark's error](failed-saves-in-a-peak.md)
 
 ## Reviews
 
@@ -232,3 +236,5 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 | [simulation](simulation.md) | The open findings | [rare-simulation-findings](rare-simulation-findings.md) |
 | [final-measurements](final-measurements.md) | The collapsed peak | [ten-minute-peak](ten-minute-peak.md) |
 | [projects](projects.md) | The fixed limit on unread bytes | [prefetch-accuracy](prefetch-accuracy.md) |
+| [awaited-downloads](awaited-downloads.md) | Downloading a file's end twice | [datagram-downloads](datagram-downloads.md) |
+| [failure-detection](failure-detection.md) | The table for hub nodes 80 ms apart | [regions](regions.md) |
