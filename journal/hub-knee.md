@@ -49,7 +49,7 @@ The bucket was still busy for 95% of that run.
 
 ## The processors
 
-Go's scheduler has no priorities. A `cpugate.Gate` lets deferrable work pass one at a time, each after the run queue has turned over, and costs nothing while a processor is idle.
+Go's scheduler has no priorities. A `cpugate.Gate` lets deferrable work pass one at a time, each after the run queue has turned over, and never waits while a processor is idle.
 `morning-peak --offices 40 --opens 5000 --duration 8s --mean-size 80kB --users 100 --seed 61` ran on an idle machine, with `GOMAXPROCS` of three hub nodes set to 1 after seeding.
 Rows 1 and 2 alternated, and so did 3 and 4. The first run of rows 1 and 3 was the machine's first, which is always slow.
 
@@ -66,6 +66,7 @@ The gain is smaller than I expected: requests for leases and the application of 
 
 A cluster of 40 offices could not start on the loaded machine at all. Each of a pair's 40 connections began a handshake every second and gave each 5 s, so a slow path got five times the work
 and completed none: 15,000 sockets for 3,300. An unneeded connection now has one handshake in progress, and a needed one five. A saturated node refuses those that wait for 2 s.
+The cluster then started, but the load average had also fallen from 700 to 400, and the slow part had been the link emulator.
 
 ## The network
 
