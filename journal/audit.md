@@ -622,9 +622,10 @@ The load lacked unflushed SMB writes, staged saves, shared models, bursts, block
 | 21a8871c, two clusters with hub nodes 30 to 80 ms apart | 4 × 10 | 25,869 | 5,711 | 277 | Starved | 0 |
 | 3d0e708f, with 3% packet loss | 1 × 8 | 4,890 | 2,458 | 60 | Enough | 0 |
 | ac1c9747 | 4 × 13 | 42,763 | 18,004 | 383 | Enough | 0 |
+| 1b8c9d4d | 5 × 18 | 69,286 | 27,122 | 637 | Starved for about 4 minutes | 0 |
 
 I pinned the third and fourth batch to ten cores to spare other work. That starved them as much as the first two, because the other work used those cores too.
-Unpinned, the same load had 7 findings in 443 faults, instead of 377 in 478.
+With the final checker they have about 250 findings in 478 faults, and the next two batches 1 in 443.
 
 ### Causes in the product
 
@@ -678,6 +679,7 @@ With 6 s instead of 10 s, one record gave 39 of `P2-expiry`. The load makes few 
 | The import of a geodatabase | 14 kills and pauses of the importer or the hub | Always whole. Before b6b17f9a, the same script found two thirds of one. |
 | The kernel's pruning of nodes | 54 regression scripts on a build that prunes every 150 ms | All passed. |
 | An office that a share excludes | The mount, an earlier directory descriptor, a symlink, renames, `.snapshots`, `download` and SMB; also after a failover in an outage | All refused. A file that was moved into the share keeps its earlier versions under its former name. |
+| `end-session` from another office | The holder's link is cut, and its user closes and reopens the file before it returns | It ended the later session, whose saves became copies. That has since been fixed. |
 | `TestLoadedTableEqualsTheTableInMemory` | Review of its weaker condition | It matched the product's change, but left lower fences unchecked. It now checks both directions. |
 
 ### Not traced
@@ -686,3 +688,16 @@ The starved runs have further findings, all of rules with a time limit or withou
 a write-open that returned 40 s after its call, on a branch; a commit that took more than 5 s before an outage. The others were not traced one by one:
 48 missing documents, 41 refusals, 67 failed saves, 7 visible copies of databases and 2 needless copies.
 Their 242 offline markers have no injected cause. No run with enough CPU time had any of these.
+
+### Open in the last batch
+
+It has 122 findings, none of a rule for P1 to P5. Every acknowledged save and transaction is in its file or in a copy.
+
+| Findings | What the record shows |
+|---|---|
+| 60 transactions are only in a copy | **A WAL database in continuous use seems not to have committed for two minutes,** although its wait should end after 30 s. That office's documents took up to 30 s meanwhile. The hub then failed for longer than the term. The cause is not traced. |
+| 18 more, 12 visible copies of databases, 3 queries, 7 conflict copies, 2 undone renames | In the three cases that I traced or sampled, an outage began 6 to 10 s after a save that had not committed, and the checker allows 5 s. In one, a cut of 6 s ended the lease. The others are not traced. Most lie in the starved minutes. |
+| 13 leases of unchanged parts | Not traced. Seven are two parts that one office took back again and again, as their last editor would. |
+| A write-open saw half of a save of a geodatabase with subdirectories | The save of two members took 1.3 s, and the object store failed 0.15 s after it. That fits a wait that ended between the members, but the record lacks their times. |
+| A directory has two names | It was renamed in an outage and used under its former name, a documented limit. The checker misses that after a second rename. |
+| 5 offline markers within a second | In the starved minutes |
