@@ -138,6 +138,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Adding and removing hub nodes](hub-membership.md)
 - [How a hub node finds out that its disk is old or empty](hub-disk-verification.md)
 - [Leaders follow demand, filers use the nearest region, and Raft calls overlap](regions.md)
+- [On a saturated hub node, leases go first at the processor, the bucket and the network](hub-knee.md)
 
 ## Object store and recovery
 

@@ -109,6 +109,29 @@ emulated link of 100 ms. The opens read no contents.
 - Only the comparison with the baseline was measured at `7ace5f3`; the other figures are from earlier commits.
 - Garbage collection, a complete `fsck` and the console have not run on 50 million entries.
 
+## The baseline and 16241de
+
+`morning-peak --offices 40 --opens 3000 --duration 60s --mean-size 2MB --users 150 --seed 74` works through the mounts, with all nodes and emulated links on one
+machine with 32 cores and one disk. The commits ran alternately, three times each, and both were built with today's `wanem/stream.go`. The seed was not used for tuning.
+The ideal p99 open wait is 391 ms.
+
+| p99 in milliseconds, each run | Baseline, `555144a` | `16241de` |
+|---|---|---|
+| Open wait, all write-opens | 2,415, 2,425, 2,358 | 377, 367, **951** |
+| Open wait, first opens | 5,305, 5,043, 5,648 | 2,437, 2,441, 2,444 |
+| Open wait, lease moves | 3,228, 3,172, 2,969 | 453, 457, 1,214 |
+| Open wait, worst office | 4,137, 4,368, 4,587 | 2,437, 2,441, 2,444 |
+| Open wait, read-only opens | 2,101, 2,139, 2,123 | 243, 240, 249 |
+| Open wait, repeat opens | 88, 74, 78 | 56, 58, 56 |
+| Absolute time | 3,313, 3,206, 3,266 | 687, 688, 1,245 |
+| Save | 333, 307, 325 | 97, 87, **2,458** |
+
+In the third run the disk, which all 85 nodes share, [was saturated for several seconds](large-saves.md#what-remains).
+The median save is 21 ms against 70, and a run takes 0.88 times the baseline's CPU time.
+
+Three figures are worse than the baseline's in every run. The p99.9 repeat open is 263 ms against 177, because a lease returns to the hub when offices
+[take turns](../docs/architecture.md#leases). The offices download 30% more, and the set-up takes 67 s against 51.
+
 ## Recovery times
 
 Seconds until work resumes, over five failures each, on a local cluster of two idle offices at 100 ms and

@@ -84,7 +84,7 @@ fall to 190 MB/s, which still fills a gigabit LAN. Windows was not tested.
 
 Cached reads through the mount did not get faster. The filers' CPU time for a whole edit fell by only 10 to 20%, and the hub's path was not changed.
 
-[The comparison with the baseline](../docs/benchmarks.md#against-the-baseline) now seeds 40 offices reliably: 12 of 12 runs. The baseline was built with the emulator's new `stream.go`.
+[The comparison with the baseline](earlier-results.md#the-baseline-and-16241de) now seeds 40 offices reliably: 12 of 12 runs. The baseline was built with the emulator's new `stream.go`.
 The run's CPU time is 0.88 of the baseline's.
 
 ## What remains

@@ -53,3 +53,13 @@ func TestLinksLeadToExistingFilesAndHeadings(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexesListEveryPage(t *testing.T) {
+	for index, pattern := range map[string]string{"README.md": "docs/*.md", "docs/development/README.md": "docs/development/*.md", "journal/README.md": "journal/*.md"} {
+		text := readPage(t, filepath.Join(moduleRoot, index))
+		for _, page := range listPages(t, pattern) {
+			name := filepath.Base(page)
+			assert.True(t, name == "README.md" || strings.Contains(text, "("+name+")") || strings.Contains(text, "/"+name+")"), "%s does not list %s", index, name)
+		}
+	}
+}
