@@ -15,3 +15,6 @@ On the same machine, 2,000 simultaneous logons then took 12 and 17 s without an 
 
 A logon costs Samba about 12 ms of CPU time, so 2,000 need 3 s of 8 cores. The dynamic loader takes 36% of that, for five modules that each connection's process loads after its fork, and the fork takes 13%.
 An idle connection has 0.8 MB of proportional memory.
+
+**The floor is higher than those 3 s,** because one process forks all connections in turn. It spent 3.7 ms of CPU time on each, 95% of it in the kernel's copy of its 775 mappings, so 2,000 need 7.4 s on any number of cores.
+The filer used a tenth of a core meanwhile. On a separate machine with 8 slower cores, half had returned after 9.6 s and the last after 19.6 s, as such a queue predicts. Only several listening processes would change that.
