@@ -62,6 +62,19 @@ A poll that loses its core for a millisecond now pauses all polling for a hundre
 | The primary's CPU time for each, ms | 1.33, 1.36, 1.41 | 0.97, 1.02, 1.07 |
 | Saves a second | 68, 71, 72 | 68, 81, 81 |
 
+**It costs about 6% on an idle machine,** where a yield is sometimes long too, probably because Samba runs on that core. A save by rename took a median of 23.3 ms with the pause and 21.9 ms without, in six runs each.
+I kept it, because it helps when an office is busy. Four more runs of each rule, on an idle machine:
+
+| The polling pauses | Save by rename, idle cores, ms | Write-opens a second on four busy cores | Their CPU time, ms |
+|---|---|---|---|
+| **After one preemption** | 22.1 to 25.2 | 263 to 355 | 0.98 to 1.27 |
+| After three among eight polls; not kept | 23.4 to 25.6 | 243 to 271 | 1.49 to 1.66 |
+| Never | 21.3 to 23.3 | 249 to 267 | 1.50 to 1.57 |
+
+### Result
+
+Write-opens rose by 11% and saves by 14 to 22%. **No SMB figure improved:** NetBench with 50 clients took 13.8 s against 14.4 s, which is within the noise, and the save by rename got slower.
+
 ## Not built
 
 | Option | The most that it could save under the mutex | Why not |
