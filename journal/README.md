@@ -88,6 +88,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The memory and CPU time of a byte](pooled-buffers.md)
 - [The cost of an idle filer](idle-filer.md)
 - [Waits in the path of a call or a commit](waits.md)
+- [The filer's cost is spread evenly, so only partitions can multiply its rate](filer-cost.md)
 
 ## Samba and its clients
 
