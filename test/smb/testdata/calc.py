@@ -2,6 +2,7 @@
 
 Usage: calc.py PROFILE_DIRECTORY. Each command is a JSON array, and each reply is a line of text.
 """
+import contextlib
 import json
 import os
 import subprocess
@@ -11,6 +12,7 @@ import time
 import uno
 from com.sun.star.beans import PropertyValue
 from com.sun.star.connection import NoConnectException
+from com.sun.star.lang import DisposedException
 
 CONNECT_TIMEOUT_SECONDS = 120
 
@@ -65,7 +67,8 @@ def main():
     try:
         serve_commands(desktop)
     finally:
-        desktop.terminate()
+        with contextlib.suppress(DisposedException):  # the process may exit before it replies
+            desktop.terminate()
         office.wait()
 
 
