@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"leasefs/api"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// The upload of a draft up to maxConcurrentDraftBytes is bound by round trips. Larger drafts go one
-	// after another, so that each reuses the chunks of the one before.
+	// The upload of a draft up to maxConcurrentDraftBytes is bound by round trips. The first version of a larger
+	// file goes by itself, so that it reuses the chunks of the file before.
 	maxConcurrentDraftBytes = 1 << 20
-	// maxSmallDraftBytes is that limit for the later versions of one file, which would otherwise be sent as differences.
+	// maxSmallDraftBytes is that limit for the later versions of one file. Larger ones wait for the first, and are sent as differences.
 	maxSmallDraftBytes = 64 << 10
 	// A batch is the drafts that are uploaded concurrently.
 	maxBatchBytes, maxBatchDrafts = 16 << 20, 128
@@ -53,8 +54,13 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 		}
 		return nil
 	}
-	concurrent, sequential := partitionUploads(records)
-	for _, batch := range splitBatches(records, concurrent) {
+	for _, batch := range planBatches(records) {
+		if len(batch) == 1 {
+			if err := upload(batch[0], transfer); err != nil {
+				return err
+			}
+			continue
+		}
 		var mutex sync.Mutex
 		var results []error
 		finished := config.Scheduler.NewCond(&mutex)
@@ -78,11 +84,6 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 			return err
 		}
 	}
-	for _, index := range sequential {
-		if err := upload(index, transfer); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -100,24 +101,30 @@ func splitBatches(records []*oplog.Record, indexes []int) (batches [][]int) {
 	return batches
 }
 
-// partitionUploads divides the indexes of the records that are files. Drafts of one lineage share their bytes.
-func partitionUploads(records []*oplog.Record) (concurrent, sequential []int) {
-	isLineageTaken := map[string]bool{"": true} // a draft without a lineage has been committed
-	var all []int
+// planBatches divides the indexes of the records that are files. Drafts of one lineage share their bytes. Its later versions
+// share round trips too, because a database can get a version with each transaction.
+func planBatches(records []*oplog.Record) [][]int {
+	isLineageSeen := map[string]bool{}
+	var concurrent, sequential, laterVersions []int
 	for index, record := range records {
 		if record.Mutation.GetInode().GetKind() != api.Kind_KIND_FILE {
 			continue
 		}
-		all = append(all, index)
 		lineageID, size := record.Draft.GetLineageId(), record.Draft.GetSize()
-		if size <= maxConcurrentDraftBytes && !isLineageTaken[lineageID] || size <= maxSmallDraftBytes && lineageID != "" {
-			concurrent, isLineageTaken[lineageID] = append(concurrent, index), true
-		} else {
+		switch {
+		case lineageID == "": // the draft has been committed
+			sequential = append(sequential, index)
+		case size <= maxSmallDraftBytes || size <= maxConcurrentDraftBytes && !isLineageSeen[lineageID]:
+			concurrent = append(concurrent, index)
+		case isLineageSeen[lineageID]:
+			laterVersions = append(laterVersions, index)
+		default:
 			sequential = append(sequential, index)
 		}
+		isLineageSeen[lineageID] = true
 	}
 	if len(concurrent) < 2 {
-		return nil, all
+		concurrent, sequential = nil, slices.Sorted(slices.Values(slices.Concat(concurrent, sequential)))
 	}
-	return concurrent, sequential
+	return slices.Concat(splitBatches(records, concurrent), slices.Collect(slices.Chunk(sequential, 1)), splitBatches(records, laterVersions))
 }
