@@ -695,9 +695,37 @@ It has 122 findings, none of a rule for P1 to P5. Every acknowledged save and tr
 
 | Findings | What the record shows |
 |---|---|
-| 60 transactions are only in a copy | **A WAL database in continuous use seems not to have committed for two minutes,** although its wait should end after 30 s. That office's documents took up to 30 s meanwhile. The hub then failed for longer than the term. The cause is not traced. |
+| 60 transactions are only in a copy | A WAL database in continuous use [did not commit for two minutes](#a-database-that-stayed-uncommitted). The hub then failed for longer than the term. |
 | 18 more, 12 visible copies of databases, 3 queries, 7 conflict copies, 2 undone renames | In the three cases that I traced or sampled, an outage began 6 to 10 s after a save that had not committed, and the checker allows 5 s. In one, a cut of 6 s ended the lease. The others are not traced. Most lie in the starved minutes. |
 | 13 leases of unchanged parts | Not traced. Seven are two parts that one office took back again and again, as their last editor would. |
-| A write-open saw half of a save of a geodatabase with subdirectories | The save of two members took 1.3 s, and the object store failed 0.15 s after it. That fits a wait that ended between the members, but the record lacks their times. |
+| A write-open saw half of a save of a geodatabase with subdirectories | The client's calls [stalled between two members](#half-of-a-save) for longer than the wait, a documented limit. |
 | A directory has two names | It was renamed in an outage and used under its former name, a documented limit. The checker misses that after a second rename. |
 | 5 offline markers within a second | In the starved minutes |
+
+#### Half of a save
+
+The conflict records have the save time of each member. Times are minutes and seconds.
+
+| Time | Event |
+|---|---|
+| 36:22.680 | office1 saves the first member over SMB. |
+| 36:22.761 to 23.122 | None of that office's SMB calls returns. Four, of two users, then return within a millisecond; two are mere lookups. Calls on its mount return meanwhile. |
+| 36:23.583 | It saves the second member. |
+| 36:23.798 | The object store fails. No document that the office saved after 22.102 commits before its link is cut at 36:40. |
+| 37:05.980 | The hub revokes the lease. office3 gets the first member new and the second old. |
+| From 37:25 | office1 returns and gets the set back. The rest of its save is applied, and office3's edit, made in an outage of its own, becomes a whole copy. |
+
+Only the second member has a record of the lost lease, so the two were separate commits, and no other office asked for the set between them. The record lacks the time of the first write to the second member.
+But the stall of 0.36 s began 0.08 s after the first save, and [a member waits 0.3 s](../docs/file-sets.md#while-the-link-works). On the real programs, with all members open and no fault,
+pauses of 0.1 and 0.2 s gave one save, and pauses of 0.45 and 0.9 s two commits. `paused_save_commits_a_prefix` has the same limit for a shapefile.
+
+Neither the product nor the checker was changed. A longer wait while other members are open would make this rarer, but GIS programs keep them open for hours, so it would delay each of their commits,
+and an outage would turn more of them into copies. That trade-off is not measured.
+
+#### A database that stayed uncommitted
+
+The last transaction in the original ended at 32:10, 30 s after the first of that lease, so the first wait ended on time. The rest reached the hub after the outage, in two commits of 79 and 39 versions.
+Two users took turns, so almost each transaction was a version. The filer [uploaded such versions one after another](bugs/database-versions-delay-commit.md), which is fixed.
+
+The record has no commit times of databases, so the shares of the two minutes are unknown. The object store was also paused for 14 s from 32:17, and documents then took up to 52 s.
+The next save's wait of 30 s begins only when the commit before it has ended. That is unchanged.
