@@ -400,9 +400,13 @@ func (c *checker) checkIntegrity(v *verdict) {
 			}
 			return isInPlace && write.Office == e.Office && (isResumed || write.overlaps(e.Start-clockTolerance, e.End+clockTolerance))
 		})
+		headDeadline := e.Start - clockTolerance
+		if e.Kind == kindRead {
+			headDeadline = e.Start - labelDelay
+		}
 		isUnwritten := e.Size == 0 && slices.ContainsFunc(writes, func(creation event) bool { // Its open has succeeded, and its write has failed.
 			return creation.Parent == "" && !creation.isAcknowledged() && creation.Error != "EEXIST" && creation.Start < e.End &&
-				c.writes[c.getHead(e.Path, e.Start-labelDelay).Content].Start <= creation.Start
+				c.writes[c.getHead(e.Path, headDeadline).Content].Start <= creation.Start
 		})
 		v.require(isConcurrent || isUnwritten, "a document is torn", e)
 	}
@@ -456,7 +460,7 @@ func (c *checker) checkNamespace(v *verdict) {
 		mayBeRestored := change.Kind == kindRemove || c.faults.hasFault(change.Office, change.Start, change.End, faultCut, faultLink, faultHub)
 		isRestored := mayBeRestored && slices.ContainsFunc(additions, func(e event) bool {
 			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), usedName) &&
-				(e.End > change.Start || c.faults.hasFault(e.Office, e.Start, change.End, disconnections...))
+				c.faults.mayBeConcurrent(e, change)
 		})
 		// SMB deletes a file at its last close, and reports a failure only to that client.
 		isDeferred := change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(c.byKind[kindRemove], func(e event) bool {

@@ -105,12 +105,18 @@ func (c *checker) checkDatabases(v *verdict) {
 		isChain := true
 		for index, id := range rows {
 			isChain = isChain && transactions[id].Content == id && (index == 0 || transactions[id].Parent == rows[index-1])
-			isKept[id], isInHead[id] = true, isInHead[id] || !isConflictCopy(database.Path)
 		}
+		isIntact := database.Error == "" && database.Content != inconsistentHead && isChain
 		isRefusedWrite := slices.ContainsFunc(c.byKind[kindConflict], func(e event) bool { // It can have half a transaction.
 			return e.Target == database.Path && e.Detail == causeRecovery && c.mayBeLimited(e)
 		})
-		v.require(database.Error == "" && database.Content != inconsistentHead && isChain || isRefusedWrite, "a database or its copy is corrupt", database)
+		v.require(isIntact || isRefusedWrite, "a database or its copy is corrupt", database)
+		if !isIntact && isRefusedWrite {
+			continue
+		}
+		for _, id := range rows {
+			isKept[id], isInHead[id] = true, isInHead[id] || !isConflictCopy(database.Path)
+		}
 	}
 	for _, e := range c.getSuccesses(kindTransaction) {
 		v.require(isKept[e.Content], "an acknowledged transaction is in no database and no copy", e)
@@ -144,7 +150,7 @@ func (c *checker) checkDatabaseAccess(v *verdict) {
 		}
 		own := connections[e.Path][e.Session]
 		hasCause := c.faults.hasFault(e.Office, own.Start, e.End+clockTolerance, disconnections...) || c.faults.hasFault("", own.Start, e.End, faultStore) ||
-			c.mayBeLimited(own)
+			c.mayBeLimited(own) && e.Error != "SQLITE_BUSY" && e.Error != "SQLITE_READONLY"
 		for _, other := range connections[e.Path] {
 			isConcurrent := other.Session != e.Session && other.overlaps(own.Start-reopenWindow, e.End)
 			hasCause = hasCause || isConcurrent && (other.Office != e.Office || e.Error == "SQLITE_BUSY" || c.faults.mayHaveLostLease(other)) ||
@@ -174,9 +180,9 @@ func (h *history) extendByHeldCommit(e event) event {
 	return e
 }
 
-// followsFailedCommit reports whether query can have read a log that lost the pages of a failed commit meanwhile.
+// followsFailedCommit reports whether query can have read a write-ahead log that lost the pages of a failed commit meanwhile.
 func (h *history) followsFailedCommit(query event) bool {
-	return slices.ContainsFunc(h.byKind[kindTransaction], func(e event) bool {
+	return query.Kind == kindQuery && strings.HasPrefix(path.Base(query.Path), "wal") && slices.ContainsFunc(h.byKind[kindTransaction], func(e event) bool {
 		return e.Path == query.Path && e.Office == query.Office && e.Error != "" && e.Content != "" && query.overlaps(e.End, e.End) &&
 			h.faults.hasFault(e.Office, e.Start, e.End, faultFiler)
 	})

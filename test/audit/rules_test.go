@@ -40,6 +40,14 @@ func buildSet(stem string, contents ...string) (entries []event) {
 	return entries
 }
 
+// buildMalformedQuery returns a corrupt read of the database name from 30 s to 35 s, and a commit that fails at failureTime.
+func buildMalformedQuery(name string, failureTime time.Duration) []event {
+	return []event{
+		{Kind: kindQuery, Start: 30, End: 35, Path: name, Error: errorCorrupt},
+		{Kind: kindTransaction, Start: failureTime, Path: name, Content: "a", Error: "SQLITE_IOERR"},
+	}
+}
+
 // Each case has two records that share the events in common. The rule must reject invalid and accept valid.
 func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 	twoVersions := []event{
@@ -370,8 +378,20 @@ func TestRulesRejectOnlyInvalidRecords(t *testing.T) {
 		{"database", "commit that later transactions have held back", slices.Concat(transactions, []event{
 			shortDatabase, {Kind: kindDatabase, Path: testCopyName, Rows: "a b"}, buildFault(faultCut, 45, 70),
 		}), []event{{Kind: kindTransaction, Start: 35, End: 44, Error: "SQLITE_BUSY"}}, []event{{Kind: kindTransaction, Start: 30, End: 44, Error: "SQLITE_BUSY"}}},
-		{"database", "malformed log", []event{filerFailure, {Kind: kindQuery, Start: 30, End: 35, Error: errorCorrupt}},
-			[]event{{Kind: kindTransaction, Start: 29, Content: "a", Error: "SQLITE_IOERR"}}, []event{{Kind: kindTransaction, Start: 31, Content: "a", Error: "SQLITE_IOERR"}}},
+		{"database", "malformed log", []event{filerFailure}, buildMalformedQuery("wal1.db", 29), buildMalformedQuery("wal1.db", 31)},
+		{"database", "malformed database without a log", []event{filerFailure}, buildMalformedQuery("delete0.db", 31), buildMalformedQuery("wal1.db", 31)},
+		{"database", "transaction that is only in the corrupt copy of a refused write", slices.Concat(transactions, []event{
+			quota, cut, {Kind: kindConflict, Start: 30, Target: testCopyName, Detail: causeRecovery}, {Kind: kindDatabase, Path: testCopyName, Content: inconsistentHead, Rows: "a b"},
+		}), []event{shortDatabase}, []event{database}},
+		{"database-access", "error under a quota", []event{quota},
+			[]event{{Kind: kindTransaction, Start: 30, Error: "SQLITE_BUSY"}}, []event{{Kind: kindTransaction, Start: 30, Error: "SQLITE_IOERR"}}},
+		{"integrity", "empty document after a later commit", slices.Concat(twoVersions, []event{{Kind: kindSave, Start: 2, Content: "new", Error: "EROFS"}}),
+			[]event{{Kind: kindOpen, Start: 6, Torn: true}}, []event{{Kind: kindRead, Start: 6, Torn: true}}},
+		{"refusal", "offline marker that no rule reports", []event{{Kind: kindOpen, Start: 30, Error: "EROFS"}, {Kind: kindMarker, Start: 31}},
+			[]event{buildFault(faultHubNode, 28, 40)}, nil},
+		{"namespace", "former name that is used after the rename's commit", []event{
+			cut, {Kind: kindRename, Start: 20, Content: "id", Path: "pool/id-1"}, {Kind: kindEntry, Path: "pool/id-1"},
+		}, []event{{Kind: kindMkdir, Start: 70, Office: "york", Path: "pool/id-1/other-1"}}, []event{{Kind: kindMkdir, Start: 9, Office: "york", Path: "pool/id-1/other-1"}}},
 		{"P2-fence", "rejected save in the history", slices.Concat(twoVersions, []event{
 			{Kind: kindSave, Start: 30, Content: "late", Size: 3}, {Kind: kindVersion, Start: 30, Size: 3, Fence: 2, Label: label{Version: 3}},
 			{Kind: kindConflict, Content: "late", Target: testCopyName, Detail: causeLeaseLost},

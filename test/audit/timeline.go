@@ -32,12 +32,12 @@ func newTimeline(faults []event, term, regrantWait time.Duration) *timeline {
 	return t
 }
 
-// addUnplannedOutages returns a timeline in which an office was also disconnected whenever it showed the offline marker, as it does
-// if a node gets no CPU time. checkOfflineMarker reports such an outage, and the other rules do not report its effects again.
+// addUnplannedOutages returns a timeline in which an office was also disconnected whenever it showed the offline marker without a fault,
+// as it does if a node gets no CPU time. checkOfflineMarker reports exactly those outages, and the other rules do not report their effects again.
 func (t *timeline) addUnplannedOutages(markers []event) *timeline {
 	faults := slices.Clone(t.faults)
 	for _, marker := range markers {
-		if !t.hasFault(marker.Office, marker.Start, marker.End, disconnections...) {
+		if !t.hasFault(marker.Office, marker.Start, marker.End, allFaults...) {
 			faults = append(faults, event{Kind: kindFault, Detail: faultLink, Office: marker.Office, Start: marker.Start - renewalAge, End: marker.End})
 		}
 	}
@@ -80,6 +80,15 @@ func (t *timeline) getCommitDeadline(e event) time.Duration {
 		}
 	}
 	return deadline
+}
+
+// mayBeConcurrent reports whether the offices of a and b can each have made their call without having seen the other.
+func (t *timeline) mayBeConcurrent(a, b event) bool {
+	mayBeUnseen := func(earlier, later event) bool {
+		deadline := t.getCommitDeadline(earlier)
+		return later.Start < t.getCommitDeadline(event{Office: later.Office, Start: deadline, End: deadline})
+	}
+	return mayBeUnseen(a, b) && mayBeUnseen(b, a)
 }
 
 // mayHaveLostLease reports whether the lease under which e ran can have ended before e was committed.
