@@ -460,7 +460,8 @@ func (c *checker) checkNamespace(v *verdict) {
 		mayBeRestored := change.Kind == kindRemove || c.faults.hasFault(change.Office, change.Start, change.End, faultCut, faultLink, faultHub)
 		isRestored := mayBeRestored && slices.ContainsFunc(additions, func(e event) bool {
 			return e.Error == "" && e.Office != change.Office && strings.Contains(path.Dir(cmp.Or(e.Target, e.Path)), usedName) &&
-				c.faults.mayBeConcurrent(e, change)
+				c.faults.mayBeConcurrent(e, change) && (e.End > change.Start || c.faults.hasFault(e.Office, e.Start, change.End, disconnections...) ||
+				c.faults.hasFault(change.Office, change.Start, change.End, disconnections...))
 		})
 		// SMB deletes a file at its last close, and reports a failure only to that client.
 		isDeferred := change.Kind == kindRemove && change.Transport == transportSMB && slices.ContainsFunc(c.byKind[kindRemove], func(e event) bool {
