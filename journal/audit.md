@@ -641,6 +641,7 @@ With the final checker they have about 250 findings in 478 faults, and the next 
   recovered and read the failed transaction, and could not write. The error itself did not recur, so its cause is inferred. No database was damaged.
 - `history` lists some rejected saves under new numbers. The checker took them for stale commits.
 - One lease was granted to a request that an outage had delayed, after the repeated request had been answered. It stayed until a failover.
+  The hub acts on the requests of only some old connections, so `delayed_request_leaves_unused_lease` makes up to ten attempts. It failed in 8 of 8 runs.
 - Each SQLite checkpoint that a quota refuses left a visible recovery copy, which is no valid database. The database is intact, and the copy is now only listed.
 
 ### Changes of the checker
@@ -652,6 +653,20 @@ With the final checker they have about 250 findings in 478 faults, and the next 
 | A LibreOffice save that is refused after another office got the lease more than 1 s after its close | The table of closed files |
 | An empty document after a creation whose write failed, or beside the open handle of a save that a quota refused; an open of a save that was superseded before its commit | They were gaps in the checker. |
 | A journal's listed copy with its database's suffix; a single member of a shared model from a failed filer; a directory that was renamed in an outage and used under its former name | Documented limits |
+
+A review narrowed six of these exceptions, each with a case in `rules_test.go` that the former checker accepts. The three kept records of the last batch have the same findings as before.
+
+| It accepted | It accepts now |
+|---|---|
+| The effects of an offline marker during the fault of a hub node, a standby or the object store, although no rule reports that marker | Only those of a marker that `offline-marker` reports |
+| The former name of a directory, once another office had used it at any later time. An undone rename or removal thus excused itself. | Only a use before that office must have seen the change |
+| A transaction as kept if it was only in the corrupt copy of a refused write | Only in an intact database or copy |
+| An empty document in a write-open up to 10 s after a later commit | Only in a read |
+| A malformed database after a failed `COMMIT` in any journal mode | Only in a query in WAL mode |
+| Any error of SQLite under a quota | Neither `SQLITE_BUSY` nor `SQLITE_READONLY` |
+
+Two remain wider than the manual, because the record lacks the times of single calls. LibreOffice's second counts from the start of its save, and not from the removal of its owner file.
+A database's commit may wait across pauses of 2 s and for any user of the office, and not only 0.3 s for one. They can hide a refused save or a late commit, and no loss.
 
 ### Planted losses
 
@@ -693,14 +708,22 @@ Their 242 offline markers have no injected cause. No run with enough CPU time ha
 
 It has 122 findings, none of a rule for P1 to P5. Every acknowledged save and transaction is in its file or in a copy.
 
-| Findings | What the record shows |
-|---|---|
-| 60 transactions are only in a copy | A WAL database in continuous use [did not commit for two minutes](#a-database-that-stayed-uncommitted). The hub then failed for longer than the term. |
-| 18 more, 12 visible copies of databases, 3 queries, 7 conflict copies, 2 undone renames | In the three cases that I traced or sampled, an outage began 6 to 10 s after a save that had not committed, and the checker allows 5 s. In one, a cut of 6 s ended the lease. The others are not traced. Most lie in the starved minutes. |
-| 13 leases of unchanged parts | Not traced. Seven are two parts that one office took back again and again, as their last editor would. |
-| A write-open saw half of a save of a geodatabase with subdirectories | The client's calls [stalled between two members](#half-of-a-save) for longer than the wait, a documented limit. |
-| A directory has two names | It was renamed in an outage and used under its former name, a documented limit. The checker misses that after a second rename. |
-| 5 offline markers within a second | In the starved minutes |
+The records of clusters 1, 3 and 4 were kept, and only the reports of 2 and 5. From minute 30 to 37, the median lookup of the offline marker took 7 to 72 ms, against 1.5 to 5 ms before.
+
+| Rule | Findings | Verdict | What the record shows |
+|---|---|---|---|
+| `database` 60, `database-access` 1 | 61 | Product | A WAL database in continuous use [did not commit for two minutes](#a-database-that-stayed-uncommitted). The hub then failed for longer than the term. |
+| `database` 7, `database-access` 8, `database-read` 3, `conflict-cause` 1 | 19 | Starved node | One office saved them all within 5 s, while its documents' commits took up to 8 s. A cut began 6 s after the last. A pause of the object store and the failure of both filers then kept it from committing for 40 s, so the leases had expired. The checker allows a commit 5 s. The queries ran after the regrant, and the transaction that they missed is in a copy. |
+| `database` 2, `database-access` 2, `conflict-cause` 1 | 5 | Starved node | The same in two other offices: commits took over 6 s, and both filers or the whole hub failed 5 to 8 s after the save. I traced one database and the document. |
+| `leases-ahead` | 7 | **Product, open** | A viewer had two parts open when a lone filer failed. Its partner, which was out of sync, lacked their heads when the hub listed the leases, so `inferRequestedKey` took them for an edit's. The office then took them back after each view. `stale_standby_keeps_viewed_lease` repeats the first step. |
+| `leases-ahead` | 6 | Checker | The checker ends a lease without a logged release at the next grant. In two cases the audit log also lacks the following grant, whose release it has, and all hub nodes were killed 3 s after the first grant. The other four, whose log was not kept, each end exactly at the next grant, and the hub was killed 5 s after their office's link returned. |
+| `file-set` | 1 | Documented limit | The client's calls [stalled between two members](#half-of-a-save) for longer than the wait. |
+| `namespace` | 1 | Documented limit | Another office moved an entry into an empty directory 0.4 s before a cut, and the cut-off office renamed that directory. The checker misses that after a second rename. |
+| `conflict-cause` | 1 | Checker | The saver knew an older version, and its save shared 49 kB with that one and nothing with the replaced one, so the copy is rightly visible. That misses the threshold of `mayUndoEdit` by 3%. |
+| `database` 9, `database-access` 1, `conflict-cause` 4, `final-call` 2, `offline-marker` 5 | 21 | **Not traced** | Clusters 2 and 5. All lie in the starved minutes. Five are one office's saves within 7 s, nine are of one WAL database within 14 s, and the markers lie within a second. |
+
+The databases' commits in the second and third row may also have waited for the serial uploads of the first. The record cannot tell.
+The lease of the viewer is not fixed: returning each listed lease without a known head would also return those of edits that only the failed filer has.
 
 #### Half of a save
 
