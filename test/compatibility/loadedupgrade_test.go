@@ -35,16 +35,21 @@ func writeFiles(t *testing.T, c *harness.Cluster, office int, names []string, te
 
 // readTree returns the contents of the files beneath directory, by relative path.
 func readTree(t *testing.T, directory string) map[string]string {
+	tree, err := tryReadTree(directory)
+	require.NoError(t, err)
+	return tree
+}
+
+func tryReadTree(directory string) (map[string]string, error) {
 	tree := map[string]string{}
-	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+	return tree, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(filepath.Join(directory, name))
 		tree[name] = string(data)
 		return err
-	}))
-	return tree
+	})
 }
 
 type conflictCopy struct {
@@ -171,11 +176,12 @@ func TestUpgradeUnderLoadKeepsSavesCopiesAndBackups(t *testing.T) {
 	runFsck(t, c)
 
 	restoreBackup(t, c, repository, releaseBackup)
-	harness.WaitUntil(t, "office0 shows the backup", func() bool {
-		_, err := os.Stat(c.Path(0, "load"))
-		return errors.Is(err, fs.ErrNotExist)
+	// An office resynchronizes with each shard separately.
+	harness.WaitUntil(t, "office0 shows exactly the files of the backup", func() bool {
+		_, statErr := os.Stat(c.Path(0, "load"))
+		restored, err := tryReadTree(c.Path(0, "archive"))
+		return errors.Is(statErr, fs.ErrNotExist) && err == nil && maps.Equal(archive, restored)
 	})
-	require.Equal(t, archive, readTree(t, c.Path(0, "archive")))
 	require.Equal(t, conflicts, listConflicts(t, c, "archive"))
 	runFsck(t, c)
 }
