@@ -199,8 +199,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Measuring the peak against its ideal](peak-ideal.md)
 - [Tracing the peak's slow opens](peak-traces.md)
 - [A collapsed peak, and the measurements around it](final-measurements.md) †
-- [Getting through ten minutes](ten-minute-peak.md)
-- [The peak at full size](full-size-peak.md)
+- [Getting through ten minutes](ten-minute-peak.md) †
+- [The peak at full size: where the time goes](full-size-peak.md)
 - [Earlier results](earlier-results.md)
 - [The corrupt reads of a peak without a standby were the benchmark's error](failed-saves-in-a-peak.md)
 
@@ -238,5 +238,6 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 | [simulation](simulation.md) | The open findings | [rare-simulation-findings](rare-simulation-findings.md) |
 | [final-measurements](final-measurements.md) | The collapsed peak | [ten-minute-peak](ten-minute-peak.md) |
 | [projects](projects.md) | The fixed limit on unread bytes | [prefetch-accuracy](prefetch-accuracy.md) |
+| [ten-minute-peak](ten-minute-peak.md) | The figures of forty offices | [full-size-peak](full-size-peak.md) |
 | [awaited-downloads](awaited-downloads.md) | Downloading a file's end twice | [datagram-downloads](datagram-downloads.md) |
 | [failure-detection](failure-detection.md) | The table for hub nodes 80 ms apart | [regions](regions.md) |

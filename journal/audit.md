@@ -686,6 +686,12 @@ Each rule rejects a planted record in `rules_test.go`. Two builds with planted b
 So I also checked the records of ac1c9747 against a wrong term. Twice the real one stands for early regrants, and gave 38 findings of `P4-idle-lease` and 10 of `P2-P4-exclusion`.
 With 6 s instead of 10 s, one record gave 39 of `P2-expiry`. The load makes few regrants of a file that is still open.
 
+### After the last fixes
+
+`scripts/audit.sh 3bad1cd6 8 7` ran on an otherwise idle machine: 56,667 saves, 22,083 transactions and 426 faults.
+Seven clusters had no finding. One had six of `leases-ahead`, for four unchanged files whose leases an office kept. That is the symptom of the two open bugs about unused leases; these six were not traced to either.
+The checker with its narrowed exceptions gives the same result.
+
 ### Attacks outside the load
 
 | Target | Method | Result |

@@ -12,7 +12,7 @@ which cost 8 points of the link and lengthened every other call. Subtracting a r
 
 | Option | Outcome |
 |---|---|
-| Tail copies over a second TCP connection | In use until now. A copy loses packets too, and needs an idle link. |
+| Tail copies over a second TCP connection | Removed in `bf036298`; `6879159b` has both. A copy loses packets too, and needs an idle link. |
 | An erasure code striped over the 16 connections | Not built. A loss blocks the rest of its connection, so at 250 ms half of the stripes are late, and the code would need 100% redundancy. |
 | QUIC streams or datagrams | Not built. quic-go applies Cubic to both, which gives about 0.6 Mbit/s at this loss and distance. |
 | One code block for each batch of 1 MiB | Not built. It needs 2.2% parity instead of 3.1%, but GF(2^16), whose tables take tens of MB on every filer. |
@@ -50,8 +50,11 @@ the request, a key for this transfer, the grants, the hub's count of sent shards
 I first gave parity only to the last four round trips of a file. Files of 20 MB then took 894 and 1,284 ms beyond their floor, more than over TCP (518 and 672).
 The read-ahead grows only with the bytes that are read, so a hole in the first batch idled the link until its repair. A batch now also has parity while little else is requested, which gave 248 and 470 ms.
 
+A test by somebody else found that the library gives each code its own pool of work buffers. A code for each block allocated 8.4 MB for one repair, and took a filer to 1.4 GB. One shared pool makes that 21 kB (`e551dbe5`).
+
 ## Not done
 
+- A cut of 2 s, a fall of the link's rate or a starved filer can trip the circuit breaker, which costs a minute on TCP.
 - Uploads stay on TCP. A hand-off with an uncommitted save, and a save without a standby, still pay a round trip for a loss.
 - The loss was independent. A burst that exceeds a block's parity costs the round trip that TCP would.
 - Each packet is one system call at each end. Segmentation offload would matter above about 1 Gbit/s for each hub node.

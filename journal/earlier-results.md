@@ -231,6 +231,40 @@ with one, p99 at 500 write-opens a second was 1,004 and 1,139 ms.
 On one 32-core machine, with proxied links, three hub nodes and `--opens 600 --duration 90s`, p99 is 356 ms for 400 offices and 411 ms for 40. The 400 use 58% of the CPU
 and 28 GB. Give each list entry at most 200 offices if the limit on open files is 20,000.
 
+### Forty offices over SMB, with 0.1% loss
+
+```sh
+leasefs-bench busy-peak --smb --mean-size 4MB --largest-size 2GB --users 150 --outage 1s --victim filer,hub --direct-seeding \
+  --up-flag=--loss=0.1% --up-flag=--cache-size=100GiB --machines FILE --seed SEED
+```
+
+This runs for ten minutes [across machines](../docs/development/scale.md) with real TCP: 30,000 write-opens with a mean of 4 MB, three 2 GB uploads, and an office that returns with
+25,000 leased files after about 11 minutes. The busiest office loses a filer halfway, and a hub node fails later. Most pairs share one machine of 2 to 4 cores with their clients.
+Eight hub nodes have 6 cores each, which also run MinIO. The machines' speeds vary between runs by up to two times. Each row is one run.
+
+| Commit, seed | p99 open wait | Its ideal | p99 absolute time | Worst office's p99 wait | p99 save |
+|---|---|---|---|---|---|
+| `99e7a68`, 81 | **1,186 ms** | 495 ms | 2.1 s | **3.2 s** (ideal 1.3) | **1.0 s** with a standby |
+| `16241de`, 82 | **2,581 ms** | 493 ms | **3.9 s** | **12.1 s** (ideal 1.3) | **0.5 s** with a standby; **5.0 s** in all |
+
+The targets are 1.25 times the ideal, 3.3 s, twice the ideal in the worst office, and 150 ms for a save. The [journal](ten-minute-peak.md) divides the slow opens by cause.
+Both runs were stopped before they had read back all saved files, so neither shows that no save was lost. The second reported no double grant, stale write-open, wrong refusal or corrupt read.
+
+### 40 and 400 offices at the ordinary load
+
+`morning-peak --offices N --opens 2000 --duration 40s --mean-size 80kB --users 150 --seed 61` ran once for each row at `a3219a7`, through the mounts and without packet loss.
+Each of three hub nodes had a machine with 8 cores, and MinIO kept the bucket in memory.
+
+| Offices | Filer machines with 8 cores | p99 open wait | Its ideal | p99 save | Cores per hub node |
+|---|---|---|---|---|---|
+| 40 | 4 | 384 ms | 360 ms | 35 ms | 1.2 |
+| 400 | 14 | 409 ms | 364 ms | **304 ms** | 2.8 |
+
+The open wait of 400 offices is 1.06 times that of 40, and the target is 1.15. The same comparison at ten times the load has not been run.
+
+`morning-peak --offices 12 --opens 6000 --duration 10s --mean-size 80kB --users 150` gives each office 40 times its load, and saturates one machine with 8 cores.
+Three runs at `5518ebc` had a p99 open wait of 13, 22 and 28 s, and no failed operation or wrong refusal. A run at `6b5b4ea` had **one wrong refusal**.
+
 ### Idle nodes
 
 `--idle 60s` measures the cluster 170 s after the peak. On the loaded 32-core machine with `GOMAXPROCS=4`, after `--offices 2 --opens 300 --duration 20s --mean-size 200kB`:

@@ -77,7 +77,28 @@ Idle links were the largest part of 44 of the slowest 300 opens before, and of 3
 
 ## Two hundred offices
 
-@LARGE@
+All three runs have 250 write-opens a second of 1 MB. A mean of 4 MB needs more bucket and hub network than these machines have. The tree was not padded to 50 million files.
+
+| Code, length, caches | p50 and p99 wait; the ideal plus a round trip is 0.57 s | Downloaded, and unseen bytes | Wrong refusals, failed operations | Median steal: hub, offices |
+|---|---|---|---|---|
+| `a1fef8eb`, 10 min, 75% of the working set | 0.12 and 1.8 s from minute 1 until a hub node died; then over 1% failed | 205 and 44 GB | 1,439, 1,655 | 5%, 3% |
+| `1e036e20`, 5 min, 75% | 0.22 and 31 s | 104 and 23 GB | 89, 115 | 12%, 13% |
+| `1e036e20`, 5 min, 9 GiB | 0.03 and 2.4 s | 59 and 23 GB | 0, 0 | 15%, 11% |
+
+None lost a save. In the last, half of the offices finished after 299.8 s and 90% after 300.6 s; the last was the head office, after about 304 s.
+
+**Small caches saturate the hub's network.** I took the extra bytes for prefetch, but most were first opens of an office's own files. The workload opens every file, so each miss evicts one that is still to be opened,
+and their miss rate rose from 9 to 99% in six minutes. Each hub machine's tunnel saturates at about 80 MB/s.
+
+**The first run collapsed** when a hub node died. Its connections all moved to one neighbor, whose packets were then late. The others reported that node as lost, every filer left it at once, and the load moved on.
+That lasted until the schedule ended. [The hub's knee](hub-knee.md) has the fixes. The run also reported 7 corrupt reads, whose texts were lost; [those that could be reproduced](failed-saves-in-a-peak.md) were the benchmark's error.
+It left 33 conflict copies, which match the failed saves in the log of the office without a standby.
+
+**The fixes did not make the overload harmless.** The second run had far fewer errors, but was slower even before its failures: 2.6 to 54 s at p99 in its first half. Its hosts were busier, so I cannot tell
+how much of that is the hub's new limit on its egress, or the datagrams, which ignore a loss below 10%. That comparison, on equal machines, is the next experiment.
+
+**With large caches** 322 of the slowest 749 opens began in the first 15 s, and waited on an idle link. I infer that 200 offices which start to prefetch at once saturate the hub until their throttles react.
+82 were in the head office's failover, where Samba forks its 2,000 processes one after another. Each later tenth of the run had a p99 of 0.7 to 3.7 s.
 
 ## Four hundred offices at ten times the load
 
