@@ -175,11 +175,16 @@ func TestUpgradeUnderLoadKeepsSavesCopiesAndBackups(t *testing.T) {
 	requireText(t, c.Path(1, "archive/deleted.txt"), "first")
 	runFsck(t, c)
 
+	c.WaitCommitted()
+	replaced := readTree(t, c.Path(0, "archive"))
 	restoreBackup(t, c, repository, releaseBackup)
 	// An office resynchronizes with each shard separately.
 	harness.WaitUntil(t, "office0 shows exactly the files of the backup", func() bool {
 		_, statErr := os.Stat(c.Path(0, "load"))
 		restored, err := tryReadTree(c.Path(0, "archive"))
+		for name, text := range restored {
+			require.True(t, err != nil || text == archive[name] || text == replaced[name], "%s has neither the backup's contents nor the replaced ones", name)
+		}
 		return errors.Is(statErr, fs.ErrNotExist) && err == nil && maps.Equal(archive, restored)
 	})
 	require.Equal(t, conflicts, listConflicts(t, c, "archive"))
