@@ -48,10 +48,12 @@ def is_listening(process_id, port):
 @contextlib.contextmanager
 def start_plain_samba(user="root", share_options=""):
     """Yields the share's directory, and a function that returns a session of the Unix account user on a new connection."""
-    with tempfile.TemporaryDirectory(prefix="lfs") as name:
+    with tempfile.TemporaryDirectory(prefix="lfs") as name, socket.socket() as reservation:
         directory, password = Path(name), os.urandom(8).hex()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        # No outgoing connection gets the port of a bound socket. smbd can bind it too, since this one never listens.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
         uid = pwd.getpwnam(user).pw_uid
         directory.chmod(0o711)
         (directory / "share").mkdir()
