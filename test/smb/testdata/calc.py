@@ -69,7 +69,8 @@ def main():
     finally:
         with contextlib.suppress(DisposedException):  # the process may exit before it replies
             desktop.terminate()
-        office.wait()
+        if office.wait() != 0:
+            sys.exit(f"soffice exited with status {office.returncode}")
 
 
 main()
