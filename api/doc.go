@@ -11,5 +11,5 @@ const FormatVersion = 1
 
 // ControlVersion replaces FormatVersion in a HubRequest. A hub must refuse a newer filer, whose fields it would
 // ignore: version 2 added those that protect a replaced version or a file set, 3 added Mutation.revision, 4
-// added those of its revision 2, 5 those of revision 3, and 6 those of revision 4.
-const ControlVersion = 6
+// added those of its revision 2, and each later version those of the next revision.
+const ControlVersion = 7

@@ -45,7 +45,9 @@ package api
 //   - A replay is contested if the salvage of a flush record has copied one of its saves.
 //   - A deletion in the commit of a replaced version precedes the save that replaces it.
 //   - In a contested group, a put with must_be_kept counts as a save if its name had or has another file.
-const MutationRevision = 4
+//
+// Revision 5 accompanies ControlVersion 7.
+const MutationRevision = 5
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.
 const PreviousEpochPosition = 1

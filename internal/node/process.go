@@ -77,7 +77,7 @@ func (s *cleanupStack) run() {
 }
 
 // release is the newest one in CHANGELOG.md.
-const release = "0.6.0"
+const release = "0.7.0"
 
 // GetVersion returns the release, followed by the time and the commit of the build if it has recorded them.
 func GetVersion() string {

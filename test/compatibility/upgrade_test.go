@@ -27,6 +27,7 @@ var hubNames = []string{"hub0", "hub1", "hub2"}
 var releases = []release{
 	{commit: "fd041ae"}, {commit: "a0a6348"}, {commit: "2f11672"},
 	{commit: "ca78e8e", canCloseOffices: true}, {commit: "c2f7336e", canCloseOffices: true},
+	{commit: "c23f99d5", canCloseOffices: true},
 }
 
 // runWithEachRelease calls check with a cluster whose nodes all run that release.

@@ -21,6 +21,7 @@ from harness.checks import EXIT_BUG, EXIT_CORRECT, EXIT_SETUP_FAILED
 
 SUITE_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SUITE_DIRECTORY.parent.parent
+LOAD_DIRECTORY = "load/"
 TIMEOUT_SECONDS = 420
 CLEANUP_TIMEOUT_SECONDS = 90
 SCRIPT_LINE_COUNT, NODE_LINE_COUNT, MAX_LINE_LENGTH = 200, 15, 1000
@@ -31,6 +32,14 @@ def list_scripts() -> list[str]:
     """Returns the names of all scripts, in the form SUBJECT/STEM."""
     paths = sorted(SUITE_DIRECTORY.glob("*/*.py"))
     return [f"{path.parent.name}/{path.stem}" for path in paths if path.parent.name != "harness"]
+
+
+def select_scripts(names: list[str], patterns: list[str]) -> list[str]:
+    """The scripts in LOAD_DIRECTORY need an otherwise idle machine, so only a pattern with that prefix selects them."""
+    return [
+        name for name in names
+        if any(pattern in name and (pattern.startswith(LOAD_DIRECTORY) or not name.startswith(LOAD_DIRECTORY)) for pattern in patterns or [""])
+    ]
 
 
 def read_expected_failures() -> set[str]:
@@ -81,7 +90,7 @@ def describe_failure(log_path: Path) -> list[str]:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all")
+    parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all but load/")
     parser.add_argument("--binary", type=Path, help="the leasefs program; default: a build of this checkout")
     parser.add_argument("--control", action="store_true", help="leave out each trigger; every script must then pass")
     parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0))))
@@ -91,7 +100,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     all_names, expected_failures = list_scripts(), read_expected_failures()
-    names = [name for name in all_names if not options.patterns or any(pattern in name for pattern in options.patterns)]
+    names = select_scripts(all_names, options.patterns)
     if unknown_names := expected_failures.difference(all_names):
         sys.exit(f"expected_failures.txt names scripts that do not exist: {sorted(unknown_names)}")
     if not names:

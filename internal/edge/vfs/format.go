@@ -13,7 +13,7 @@ import (
 
 const (
 	formatKey     = replica.PrefixUser + "format"
-	formatVersion = 6 // version 5 would ignore fields of the records, and send them under an earlier api.MutationRevision
+	formatVersion = 7 // version 6 would ignore fields of the records, and send them under an earlier api.MutationRevision
 )
 
 // loadShardCount also checks and raises the stored format version. It asks the hub if the store is new.

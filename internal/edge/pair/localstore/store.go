@@ -33,7 +33,7 @@ const (
 	StateKey = "m"
 	// StateVersion 2 keeps a program that would ignore the log of package logkv from opening the store.
 	// Version 3 has spare segment files. Later versions have the filer records of their number.
-	StateVersion = 6
+	StateVersion = 7
 )
 
 // Config holds the dependencies of a Store. See pair.Config.

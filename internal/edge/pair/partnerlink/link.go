@@ -23,7 +23,7 @@ const (
 	MaxMessageBytes = 64 << 20
 	// StreamVersion is the format version of a primary's requests. During an upgrade a new machine follows an old
 	// one, and both answer probes, but an old machine does not follow a new one, whose records it could not serve.
-	StreamVersion = 6
+	StreamVersion = 7
 	probeVersion  = 1 // every version answers it
 
 	// CallTimeout applies to a call without an fsync.
