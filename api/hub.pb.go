@@ -3494,9 +3494,10 @@ type FileSet struct {
 	IsSparse         bool          `protobuf:"varint,12,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`                               // members omits files that the office had, so another office's deletion after feed_position counts too
 	RequiresTree     bool          `protobuf:"varint,13,opt,name=requires_tree,json=requiresTree,proto3" json:"requires_tree,omitempty"`                   // with if_stale: if the set counts and its document has other directories, the request fails with STALE_FENCE
 	// Only with a cached_commit_position, and without a stem. The hub gives each its name, and any other subdirectory a conflict name.
-	Subdirectories *SubdirectoryList `protobuf:"bytes,14,opt,name=subdirectories,proto3" json:"subdirectories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Subdirectories   *SubdirectoryList `protobuf:"bytes,14,opt,name=subdirectories,proto3" json:"subdirectories,omitempty"`
+	IsDirectoryMoved bool              `protobuf:"varint,30,opt,name=is_directory_moved,json=isDirectoryMoved,proto3" json:"is_directory_moved,omitempty"` // by another office, or one above it. That contests the set if it has a file from before feed_position.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileSet) Reset() {
@@ -3625,6 +3626,13 @@ func (x *FileSet) GetSubdirectories() *SubdirectoryList {
 		return x.Subdirectories
 	}
 	return nil
+}
+
+func (x *FileSet) GetIsDirectoryMoved() bool {
+	if x != nil {
+		return x.IsDirectoryMoved
+	}
+	return false
 }
 
 type SubdirectoryList struct {
@@ -3986,15 +3994,17 @@ type Mutation struct {
 	// With changes_permissions: the uncommitted mkdir of this directory. If that merges, the change merges as a part of it.
 	CreationVersionId string `protobuf:"bytes,131,opt,name=creation_version_id,json=creationVersionId,proto3" json:"creation_version_id,omitempty"`
 	// Of a resolution: inode is a file, and the base is a directory. If the group is accepted, that directory gets a conflict name.
-	DisplacesDirectory bool       `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
-	SharedSet          *SharedSet `protobuf:"bytes,170,opt,name=shared_set,json=sharedSet,proto3" json:"shared_set,omitempty"`                            // if the group is rejected, none of it takes effect
-	RemovedPermissions *Inode     `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // see Entry
-	DocumentRoot       *Key       `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                    // the name of the nearest document directory above key
-	FeedPositions      []uint64   `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`        // for the filer alone, with document_root: of its catalog, by shard
-	OrphanTime         int64      `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                        // for the filer alone: when the open files of its document directory lost their names
-	Client             uint64     `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                 // the process or SMB connection that changed the contents under key; 0 if unknown
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	DisplacesDirectory  bool       `protobuf:"varint,160,opt,name=displaces_directory,json=displacesDirectory,proto3" json:"displaces_directory,omitempty"`
+	SharedSet           *SharedSet `protobuf:"bytes,170,opt,name=shared_set,json=sharedSet,proto3" json:"shared_set,omitempty"`                                  // if the group is rejected, none of it takes effect
+	RemovedPermissions  *Inode     `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"`       // see Entry
+	DocumentRoot        *Key       `protobuf:"bytes,91,opt,name=document_root,json=documentRoot,proto3" json:"document_root,omitempty"`                          // the name of the nearest document directory above key
+	FeedPositions       []uint64   `protobuf:"varint,101,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`              // for the filer alone, with document_root: of its catalog, by shard
+	OrphanTime          int64      `protobuf:"varint,103,opt,name=orphan_time,json=orphanTime,proto3" json:"orphan_time,omitempty"`                              // for the filer alone: when the open files of its document directory lost their names
+	Client              uint64     `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                       // the process or SMB connection that changed the contents under key; 0 if unknown
+	DirectoryPath       string     `protobuf:"bytes,190,opt,name=directory_path,json=directoryPath,proto3" json:"directory_path,omitempty"`                      // for the filer alone: by which the user has reached key, with a final slash; empty for the root or a new directory
+	IsContestedDeletion bool       `protobuf:"varint,191,opt,name=is_contested_deletion,json=isContestedDeletion,proto3" json:"is_contested_deletion,omitempty"` // another office has moved a directory above key, so the name counts as contested
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -4326,6 +4336,20 @@ func (x *Mutation) GetClient() uint64 {
 		return x.Client
 	}
 	return 0
+}
+
+func (x *Mutation) GetDirectoryPath() string {
+	if x != nil {
+		return x.DirectoryPath
+	}
+	return ""
+}
+
+func (x *Mutation) GetIsContestedDeletion() bool {
+	if x != nil {
+		return x.IsContestedDeletion
+	}
+	return false
 }
 
 // SharedSet is an office's lease on a shared set, and what the hub needs to copy all its members.
@@ -5354,8 +5378,12 @@ type RemoveDirectoryRequest struct {
 	Salvaged      bool   `protobuf:"varint,81,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	BaseVersionId string `protobuf:"bytes,82,opt,name=base_version_id,json=baseVersionId,proto3" json:"base_version_id,omitempty"` // with salvaged: the head that the name must still have
 	SaveTime      int64  `protobuf:"varint,83,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`                 // when the office acknowledged a logged removal; 0: the time of the commit
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, directory_id is a new subdirectory of a rejected document, whose mkdir only the copy has got. It needs no fence, and is
+	// NOT_FOUND if name has ever linked it. A later file in it links it in the copy of its parent.
+	UnlinkedSet         *FileSet `protobuf:"bytes,84,opt,name=unlinked_set,json=unlinkedSet,proto3" json:"unlinked_set,omitempty"`
+	DirectoryGeneration uint64   `protobuf:"varint,85,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"` // with unlinked_set: that of the mkdir
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RemoveDirectoryRequest) Reset() {
@@ -5440,6 +5468,20 @@ func (x *RemoveDirectoryRequest) GetBaseVersionId() string {
 func (x *RemoveDirectoryRequest) GetSaveTime() int64 {
 	if x != nil {
 		return x.SaveTime
+	}
+	return 0
+}
+
+func (x *RemoveDirectoryRequest) GetUnlinkedSet() *FileSet {
+	if x != nil {
+		return x.UnlinkedSet
+	}
+	return nil
+}
+
+func (x *RemoveDirectoryRequest) GetDirectoryGeneration() uint64 {
+	if x != nil {
+		return x.DirectoryGeneration
 	}
 	return 0
 }
@@ -6869,7 +6911,7 @@ const file_hub_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"T\n" +
 	"\tCopyLimit\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12$\n" +
-	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xbf\x04\n" +
+	"\x05limit\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05limit\"\xed\x04\n" +
 	"\aFileSet\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x12\n" +
 	"\x04stem\x18\x02 \x01(\tR\x04stem\x12\x1b\n" +
@@ -6885,7 +6927,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x04tree\x18\v \x01(\v2\x15.leasefs.DocumentTreeR\x04tree\x12\x1b\n" +
 	"\tis_sparse\x18\f \x01(\bR\bisSparse\x12#\n" +
 	"\rrequires_tree\x18\r \x01(\bR\frequiresTree\x12A\n" +
-	"\x0esubdirectories\x18\x0e \x01(\v2\x19.leasefs.SubdirectoryListR\x0esubdirectoriesB\x14\n" +
+	"\x0esubdirectories\x18\x0e \x01(\v2\x19.leasefs.SubdirectoryListR\x0esubdirectories\x12,\n" +
+	"\x12is_directory_moved\x18\x1e \x01(\bR\x10isDirectoryMovedB\x14\n" +
 	"\x12_revocation_cursor\"\xc2\x01\n" +
 	"\x10SubdirectoryList\x124\n" +
 	"\x05links\x18\x01 \x03(\v2\x1e.leasefs.SubdirectoryList.LinkR\x05links\x1ax\n" +
@@ -6915,7 +6958,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xb8\x0e\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\x95\x0f\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -6968,7 +7011,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efeed_positions\x18e \x03(\x04R\rfeedPositions\x12\x1f\n" +
 	"\vorphan_time\x18g \x01(\x03R\n" +
 	"orphanTime\x12\x16\n" +
-	"\x06client\x18f \x01(\x06R\x06client\",\n" +
+	"\x06client\x18f \x01(\x06R\x06client\x12&\n" +
+	"\x0edirectory_path\x18\xbe\x01 \x01(\tR\rdirectoryPath\x123\n" +
+	"\x15is_contested_deletion\x18\xbf\x01 \x01(\bR\x13isContestedDeletion\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +
@@ -7048,7 +7093,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\v2\f.leasefs.KeyR\x05start\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\xb8\x02\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\xa0\x03\n" +
 	"\x16RemoveDirectoryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12%\n" +
 	"\x04name\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x04name\x12!\n" +
@@ -7057,7 +7102,9 @@ const file_hub_proto_rawDesc = "" +
 	"\bdeadline\x18P \x01(\v2\x11.leasefs.HubClockR\bdeadline\x12\x1a\n" +
 	"\bsalvaged\x18Q \x01(\bR\bsalvaged\x12&\n" +
 	"\x0fbase_version_id\x18R \x01(\tR\rbaseVersionId\x12\x1b\n" +
-	"\tsave_time\x18S \x01(\x03R\bsaveTime\"\xc1\x02\n" +
+	"\tsave_time\x18S \x01(\x03R\bsaveTime\x123\n" +
+	"\funlinked_set\x18T \x01(\v2\x10.leasefs.FileSetR\vunlinkedSet\x121\n" +
+	"\x14directory_generation\x18U \x01(\x04R\x13directoryGeneration\"\xc1\x02\n" +
 	"\x14MoveDirectoryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12)\n" +
 	"\x06source\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x06source\x123\n" +
@@ -7414,35 +7461,36 @@ var file_hub_proto_depIdxs = []int32{
 	15,  // 138: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
 	84,  // 139: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
 	10,  // 140: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	15,  // 141: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 142: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	84,  // 143: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 144: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	85,  // 145: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	78,  // 146: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	85,  // 147: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	78,  // 148: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	90,  // 149: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	67,  // 150: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	78,  // 151: leasefs.Lock.key:type_name -> leasefs.Key
-	84,  // 152: leasefs.Lock.user:type_name -> leasefs.User
-	84,  // 153: leasefs.Lock.waiters:type_name -> leasefs.User
-	32,  // 154: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	90,  // 155: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	70,  // 156: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	78,  // 157: leasefs.Conflict.original:type_name -> leasefs.Key
-	78,  // 158: leasefs.Conflict.copy:type_name -> leasefs.Key
-	84,  // 159: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 160: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	85,  // 161: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	85,  // 162: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	85,  // 163: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	87,  // 164: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	165, // [165:165] is the sub-list for method output_type
-	165, // [165:165] is the sub-list for method input_type
-	165, // [165:165] is the sub-list for extension type_name
-	165, // [165:165] is the sub-list for extension extendee
-	0,   // [0:165] is the sub-list for field type_name
+	38,  // 141: leasefs.RemoveDirectoryRequest.unlinked_set:type_name -> leasefs.FileSet
+	15,  // 142: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 143: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	84,  // 144: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 145: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	85,  // 146: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	78,  // 147: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	85,  // 148: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	78,  // 149: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	90,  // 150: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	67,  // 151: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	78,  // 152: leasefs.Lock.key:type_name -> leasefs.Key
+	84,  // 153: leasefs.Lock.user:type_name -> leasefs.User
+	84,  // 154: leasefs.Lock.waiters:type_name -> leasefs.User
+	32,  // 155: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	90,  // 156: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	70,  // 157: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	78,  // 158: leasefs.Conflict.original:type_name -> leasefs.Key
+	78,  // 159: leasefs.Conflict.copy:type_name -> leasefs.Key
+	84,  // 160: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 161: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	85,  // 162: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	85,  // 163: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	85,  // 164: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	87,  // 165: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	166, // [166:166] is the sub-list for method output_type
+	166, // [166:166] is the sub-list for method input_type
+	166, // [166:166] is the sub-list for extension type_name
+	166, // [166:166] is the sub-list for extension extendee
+	0,   // [0:166] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

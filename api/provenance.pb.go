@@ -632,8 +632,12 @@ type ServiceClock struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Hours               uint64                 `protobuf:"varint,1,opt,name=hours,proto3" json:"hours,omitempty"`
 	IncompleteUntilHour uint64                 `protobuf:"varint,2,opt,name=incomplete_until_hour,json=incompleteUntilHour,proto3" json:"incomplete_until_hour,omitempty"` // until then an ObservedVersions record may be missing, after a takeover out of sync
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	PrimaryMachine      string                 `protobuf:"bytes,3,opt,name=primary_machine,json=primaryMachine,proto3" json:"primary_machine,omitempty"`                   // of the last primary term
+	// By shard: the catalog's cursors at a takeover after which the pair has not merged its records. They expire at unmerged_until_hour.
+	TakeoverPositions []uint64 `protobuf:"varint,4,rep,packed,name=takeover_positions,json=takeoverPositions,proto3" json:"takeover_positions,omitempty"`
+	UnmergedUntilHour uint64   `protobuf:"varint,5,opt,name=unmerged_until_hour,json=unmergedUntilHour,proto3" json:"unmerged_until_hour,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServiceClock) Reset() {
@@ -676,6 +680,27 @@ func (x *ServiceClock) GetHours() uint64 {
 func (x *ServiceClock) GetIncompleteUntilHour() uint64 {
 	if x != nil {
 		return x.IncompleteUntilHour
+	}
+	return 0
+}
+
+func (x *ServiceClock) GetPrimaryMachine() string {
+	if x != nil {
+		return x.PrimaryMachine
+	}
+	return ""
+}
+
+func (x *ServiceClock) GetTakeoverPositions() []uint64 {
+	if x != nil {
+		return x.TakeoverPositions
+	}
+	return nil
+}
+
+func (x *ServiceClock) GetUnmergedUntilHour() uint64 {
+	if x != nil {
+		return x.UnmergedUntilHour
 	}
 	return 0
 }
@@ -923,10 +948,13 @@ const file_provenance_proto_rawDesc = "" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\tR\tcontentId\x12\x14\n" +
-	"\x05blind\x18\x03 \x01(\bR\x05blind\"X\n" +
+	"\x05blind\x18\x03 \x01(\bR\x05blind\"\xe0\x01\n" +
 	"\fServiceClock\x12\x14\n" +
 	"\x05hours\x18\x01 \x01(\x04R\x05hours\x122\n" +
-	"\x15incomplete_until_hour\x18\x02 \x01(\x04R\x13incompleteUntilHour\"Q\n" +
+	"\x15incomplete_until_hour\x18\x02 \x01(\x04R\x13incompleteUntilHour\x12'\n" +
+	"\x0fprimary_machine\x18\x03 \x01(\tR\x0eprimaryMachine\x12-\n" +
+	"\x12takeover_positions\x18\x04 \x03(\x04R\x11takeoverPositions\x12.\n" +
+	"\x13unmerged_until_hour\x18\x05 \x01(\x04R\x11unmergedUntilHour\"Q\n" +
 	"\fOutageRecord\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12)\n" +
 	"\x10contact_position\x18\x02 \x01(\x04R\x0fcontactPosition\"\x8b\x01\n" +

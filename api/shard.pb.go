@@ -2481,17 +2481,18 @@ func (x *DirectoryLink) GetRemovedDirectory() *Inode {
 
 // DirectoryRemoval is kept in the shard of a removed directory.
 type DirectoryRemoval struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId  string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	Key            *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Directory      *Inode                 `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	RestoringUser  *User                  `protobuf:"bytes,4,opt,name=restoring_user,json=restoringUser,proto3" json:"restoring_user,omitempty"` // set once a put has arrived
-	RestoreTime    int64                  `protobuf:"varint,5,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
-	IsDocumentCopy bool                   `protobuf:"varint,40,opt,name=is_document_copy,json=isDocumentCopy,proto3" json:"is_document_copy,omitempty"` // directory is a new conflict copy of the one at key, and is linked beside it
-	ParentCopy     *DirectoryRemoval      `protobuf:"bytes,41,opt,name=parent_copy,json=parentCopy,proto3" json:"parent_copy,omitempty"`                // if set, the copy is linked in this copy of its parent instead
-	SharedSave     *Mutation              `protobuf:"bytes,170,opt,name=shared_save,json=sharedSave,proto3" json:"shared_save,omitempty"`               // if set, the copy gets the stem of this copy of a shared set; see CommitRequest.shared_saves
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId     string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Key               *Key                   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Directory         *Inode                 `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	RestoringUser     *User                  `protobuf:"bytes,4,opt,name=restoring_user,json=restoringUser,proto3" json:"restoring_user,omitempty"` // set once a put has arrived
+	RestoreTime       int64                  `protobuf:"varint,5,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	IsDocumentCopy    bool                   `protobuf:"varint,40,opt,name=is_document_copy,json=isDocumentCopy,proto3" json:"is_document_copy,omitempty"`          // directory is a new conflict copy of the one at key, and is linked beside it
+	ParentCopy        *DirectoryRemoval      `protobuf:"bytes,41,opt,name=parent_copy,json=parentCopy,proto3" json:"parent_copy,omitempty"`                         // if set, the copy is linked in this copy of its parent instead
+	SharedSave        *Mutation              `protobuf:"bytes,170,opt,name=shared_save,json=sharedSave,proto3" json:"shared_save,omitempty"`                        // if set, the copy gets the stem of this copy of a shared set; see CommitRequest.shared_saves
+	IgnoresHiddenPuts bool                   `protobuf:"varint,42,opt,name=ignores_hidden_puts,json=ignoresHiddenPuts,proto3" json:"ignores_hidden_puts,omitempty"` // a listed copy does not link the directory; see RemoveDirectoryRequest.unlinked_set
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectoryRemoval) Reset() {
@@ -2578,6 +2579,13 @@ func (x *DirectoryRemoval) GetSharedSave() *Mutation {
 		return x.SharedSave
 	}
 	return nil
+}
+
+func (x *DirectoryRemoval) GetIgnoresHiddenPuts() bool {
+	if x != nil {
+		return x.IgnoresHiddenPuts
+	}
+	return false
 }
 
 type PreparedRecord struct {
@@ -2851,7 +2859,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\tR\bparentId\x12\x1a\n" +
 	"\bspelling\x18\x03 \x01(\tR\bspelling\x12;\n" +
-	"\x11removed_directory\x18F \x01(\v2\x0e.leasefs.InodeR\x10removedDirectory\"\xfb\x02\n" +
+	"\x11removed_directory\x18F \x01(\v2\x0e.leasefs.InodeR\x10removedDirectory\"\xab\x03\n" +
 	"\x10DirectoryRemoval\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1e\n" +
 	"\x03key\x18\x02 \x01(\v2\f.leasefs.KeyR\x03key\x12,\n" +
@@ -2862,7 +2870,8 @@ const file_shard_proto_rawDesc = "" +
 	"\vparent_copy\x18) \x01(\v2\x19.leasefs.DirectoryRemovalR\n" +
 	"parentCopy\x123\n" +
 	"\vshared_save\x18\xaa\x01 \x01(\v2\x11.leasefs.MutationR\n" +
-	"sharedSave\"\x9f\x01\n" +
+	"sharedSave\x12.\n" +
+	"\x13ignores_hidden_puts\x18* \x01(\bR\x11ignoresHiddenPuts\"\x9f\x01\n" +
 	"\x0ePreparedRecord\x12,\n" +
 	"\x04part\x18\x01 \x01(\v2\x18.leasefs.TransactionPartR\x04part\x120\n" +
 	"\trequester\x18\x02 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
