@@ -564,11 +564,14 @@ func (x *FileSetBranch) GetUnknownNames() []string {
 
 // LeaseRevival records the last reopening of a shard's lease session after it had expired.
 type LeaseRevival struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // the next one in the operation log
-	FeedPosition  uint64                 `protobuf:"varint,2,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sequence     uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // the next one in the operation log
+	FeedPosition uint64                 `protobuf:"varint,2,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	// Of the last OpenSessionResponse. The other fields reflect every expiry before it.
+	Generation       uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	RevocationCursor uint64 `protobuf:"varint,4,opt,name=revocation_cursor,json=revocationCursor,proto3" json:"revocation_cursor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseRevival) Reset() {
@@ -611,6 +614,20 @@ func (x *LeaseRevival) GetSequence() uint64 {
 func (x *LeaseRevival) GetFeedPosition() uint64 {
 	if x != nil {
 		return x.FeedPosition
+	}
+	return 0
+}
+
+func (x *LeaseRevival) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LeaseRevival) GetRevocationCursor() uint64 {
+	if x != nil {
+		return x.RevocationCursor
 	}
 	return 0
 }
@@ -1050,10 +1067,14 @@ const file_edge_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x10.leasefs.FileSetR\x03set\x12(\n" +
 	"\amembers\x18\x02 \x03(\v2\x0e.leasefs.EntryR\amembers\x12'\n" +
 	"\x0fdiffering_names\x18\x03 \x03(\tR\x0edifferingNames\x12#\n" +
-	"\runknown_names\x18\x04 \x03(\tR\funknownNamesJ\x04\b\x05\x10\x06\"O\n" +
+	"\runknown_names\x18\x04 \x03(\tR\funknownNamesJ\x04\b\x05\x10\x06\"\x9c\x01\n" +
 	"\fLeaseRevival\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
-	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\"\xb8\x01\n" +
+	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11revocation_cursor\x18\x04 \x01(\x04R\x10revocationCursor\"\xb8\x01\n" +
 	"\tHeldLease\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x16\n" +
