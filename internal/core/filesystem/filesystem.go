@@ -231,6 +231,9 @@ type HandleCalls interface {
 	// AbandonUnlessSaved is Abandon for a handle whose release may have been lost. It has no effect if the handle's
 	// last Flush has all its writes and would survive a failover as a version.
 	AbandonUnlessSaved(handle HandleID)
+	// RefuseBlockedUser follows the refusal of a blocked user's write of length bytes at offset, or of any other call with a length of 0.
+	// An unfinished save through handle becomes a recovery copy, and the handle's later changes and saves then fail with ErrPermission.
+	RefuseBlockedUser(handle HandleID, offset int64, length int)
 	// Release closes the handle. It publishes what the handle has flushed, and the last writer's publishes everything.
 	Release(handle HandleID)
 	// SyncMetadata waits until the metadata changes made so far are durable.

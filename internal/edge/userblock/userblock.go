@@ -21,10 +21,10 @@ func New(base filesystem.FileSystem, isBlocked func(uid uint32) bool) *FileSyste
 	return &FileSystem{FileSystem: base, isBlocked: isBlocked}
 }
 
-// checkWriter abandons the handle of a blocked user.
-func (f *FileSystem) checkWriter(handle filesystem.HandleID) error {
+// checkWriter refuses a blocked user's write of length bytes at offset, or any other call with a length of 0.
+func (f *FileSystem) checkWriter(handle filesystem.HandleID, offset int64, length int) error {
 	if uid, isWriter := f.writers.Load(handle); isWriter && f.isBlocked(uid.(uint32)) {
-		f.Abandon(handle)
+		f.RefuseBlockedUser(handle, offset, length)
 		return filesystem.ErrPermission
 	}
 	return nil
@@ -70,7 +70,7 @@ func (f *FileSystem) Release(handle filesystem.HandleID) {
 
 // Flush implements filesystem.FileSystem.
 func (f *FileSystem) Flush(handle filesystem.HandleID) error {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, 0, 0); err != nil {
 		return err
 	}
 	return f.FileSystem.Flush(handle)
@@ -78,7 +78,7 @@ func (f *FileSystem) Flush(handle filesystem.HandleID) error {
 
 // FlushInherited implements filesystem.FileSystem.
 func (f *FileSystem) FlushInherited(handle filesystem.HandleID, isHeldByOpener func() bool) error {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, 0, 0); err != nil {
 		return err
 	}
 	return f.FileSystem.FlushInherited(handle, isHeldByOpener)
@@ -86,7 +86,7 @@ func (f *FileSystem) FlushInherited(handle filesystem.HandleID, isHeldByOpener f
 
 // Fsync implements filesystem.FileSystem.
 func (f *FileSystem) Fsync(handle filesystem.HandleID) error {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, 0, 0); err != nil {
 		return err
 	}
 	return f.FileSystem.Fsync(handle)
@@ -94,7 +94,7 @@ func (f *FileSystem) Fsync(handle filesystem.HandleID) error {
 
 // ZeroRange implements filesystem.FileSystem.
 func (f *FileSystem) ZeroRange(handle filesystem.HandleID, offset, length uint64) error {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, int64(offset), int(length)); err != nil {
 		return err
 	}
 	return f.FileSystem.ZeroRange(handle, offset, length)
@@ -102,7 +102,7 @@ func (f *FileSystem) ZeroRange(handle filesystem.HandleID, offset, length uint64
 
 // SetAttributes implements filesystem.FileSystem.
 func (f *FileSystem) SetAttributes(caller filesystem.Caller, node filesystem.NodeID, handle filesystem.HandleID, change filesystem.Change) (filesystem.Attributes, error) {
-	if f.checkWriter(handle) != nil || f.isBlocked(caller.UID) {
+	if f.checkWriter(handle, 0, 0) != nil || f.isBlocked(caller.UID) {
 		return filesystem.Attributes{}, filesystem.ErrPermission
 	}
 	return f.FileSystem.SetAttributes(caller, node, handle, change)
@@ -110,7 +110,7 @@ func (f *FileSystem) SetAttributes(caller filesystem.Caller, node filesystem.Nod
 
 // Write implements filesystem.FileSystem.
 func (f *FileSystem) Write(handle filesystem.HandleID, data []byte, offset int64) (int, error) {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, offset, len(data)); err != nil {
 		return 0, err
 	}
 	return f.FileSystem.Write(handle, data, offset)
@@ -118,7 +118,7 @@ func (f *FileSystem) Write(handle filesystem.HandleID, data []byte, offset int64
 
 // WritePart implements filesystem.FileSystem.
 func (f *FileSystem) WritePart(handle filesystem.HandleID, data []byte, offset int64) (int, error) {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, offset, len(data)); err != nil {
 		return 0, err
 	}
 	return f.FileSystem.WritePart(handle, data, offset)
@@ -126,7 +126,7 @@ func (f *FileSystem) WritePart(handle filesystem.HandleID, data []byte, offset i
 
 // WriteMapped implements filesystem.FileSystem.
 func (f *FileSystem) WriteMapped(handle filesystem.HandleID, data []byte, offset int64) (int, error) {
-	if err := f.checkWriter(handle); err != nil {
+	if err := f.checkWriter(handle, offset, len(data)); err != nil {
 		return 0, err
 	}
 	return f.FileSystem.WriteMapped(handle, data, offset)

@@ -48,6 +48,9 @@ func (j *Judge) findJournalID(writer *opens.Handle) string {
 	return ""
 }
 
+// IsJournaledWriter reports whether a change through writer is part of a transaction that a journal can undo or repeat.
+func (j *Judge) IsJournaledWriter(writer *opens.Handle) bool { return j.findJournalID(writer) != "" }
+
 // isJournalOf reports whether one transaction has written both files. A rollback from any other journal mixes two versions.
 func isJournalOf(journal, database *nodes.Node) bool {
 	id := journal.Inode().GetFileId()

@@ -111,7 +111,7 @@ func (c *Calls) chargeWrite(handle filesystem.HandleID, length int, offset int64
 		if !writer.IsWriter() || due.byteCount <= 0 {
 			return nil
 		} else if due.exceedsLimit() && !c.isExempt(writer.UID(), writer.Node(), size) {
-			return c.saver.RefuseWrite(writer, offset, filesystem.ErrQuotaExceeded)
+			return c.saver.RefuseWrite(writer, offset, length, filesystem.ErrQuotaExceeded)
 		}
 		due.addToAccounts()
 		return nil
@@ -131,8 +131,8 @@ func (c *Calls) SetAttributes(
 		if due = c.measureResize(file, *change.Size); !due.exceedsLimit() || c.isExempt(caller.UID, file, *change.Size) {
 			return nil
 		}
-		if writer := c.ledger.opens.Get(handle); writer != nil && workingcopy.Get(file).HasUnpublishedChanges() {
-			return c.saver.RefuseWrite(writer, int64(file.GetAttributes().Size), filesystem.ErrQuotaExceeded)
+		if writer := c.ledger.opens.Get(handle); writer != nil && writer.IsWriter() {
+			return c.saver.RefuseWrite(writer, int64(*change.Size), 0, filesystem.ErrQuotaExceeded)
 		}
 		return filesystem.ErrQuotaExceeded
 	}); err != nil {
@@ -158,8 +158,8 @@ func (c *Calls) Release(handle filesystem.HandleID) {
 	if c.ledger.hasQuotas.Load() {
 		c.ledger.monitor.Run(func() {
 			if writer := c.ledger.opens.Get(handle); writer != nil && slices.Equal(opens.ListWriters(writer.Node()), []*opens.Handle{writer}) {
-				if current := c.ledger.tree.GetView(writer.Node().Key()); workingcopy.IsRefusedByQuota(writer.Node(), current) {
-					c.measureResize(writer.Node(), current.GetSize()).addToAccounts()
+				if workingcopy.IsRefusedByQuota(writer.Node()) {
+					c.measureResize(writer.Node(), c.ledger.tree.GetView(writer.Node().Key()).GetSize()).addToAccounts()
 				}
 			}
 		})

@@ -24,8 +24,8 @@ func (s *Saver) FlushInherited(id filesystem.HandleID, isHeldByOpener func() boo
 func (s *Saver) flushHandle(id filesystem.HandleID, isHeldByOpener func() bool) error {
 	isInherited := isHeldByOpener != nil
 	return s.runner.RunOnHandle(id, func(closed *opens.Handle) error {
-		if !closed.IsWriter() || closed.IsAbandoned() {
-			return nil
+		if err := records.CheckRefusedSave(closed); err != nil || !closed.IsWriter() || closed.IsAbandoned() {
+			return err // the client of any other abandoned handle gets no reply
 		}
 		defer func() { closed.SetFlushTime(s.monitor.Now()) }()
 		isHeld := false
@@ -131,6 +131,10 @@ func (s *Saver) SaveThrough(saver *opens.Handle, shouldPublish bool) error {
 // Fsync implements filesystem.FileSystem.
 func (s *Saver) Fsync(id filesystem.HandleID) error {
 	return s.runner.RunOnHandle(id, func(synced *opens.Handle) error {
+		if err := records.CheckRefusedSave(synced); err != nil {
+			return err
+		}
+		workingcopy.Get(synced.Node()).FinishRollback(synced)
 		isOwn := func(writer *opens.Handle) bool { return writer.UID() == synced.UID() }
 		mayBeResumed := records.GetGuard(synced) == records.GuardAllAccess ||
 			records.GetGuard(synced) == records.GuardBlindWrite && !synced.IsCreator() && !s.markers.HasRefusalExpired(records.GetWriterKey(synced))

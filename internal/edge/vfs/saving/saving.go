@@ -111,7 +111,7 @@ func getHandleProgress(h *opens.Handle) *handleProgress {
 	return attachment.Get[handleProgress](h.Attachments())
 }
 
-// saveNode blocks until the node's present state is durable in two places, and publishes it if asked to.
+// saveNode blocks until the node's present state is durable in two places, and publishes it if asked to or if it is final.
 // Publication comes second, so that a save that is refused never reaches the log.
 func (s *Saver) saveNode(saved *nodes.Node, shouldPublish bool) error {
 	working := workingcopy.Get(saved)
@@ -131,7 +131,7 @@ func (s *Saver) saveNode(saved *nodes.Node, shouldPublish bool) error {
 			return err
 		}
 	}
-	if shouldPublish {
+	if shouldPublish || working.FlushRecord() != nil && working.FlushState() == workingcopy.FlushFinal { // a later failure would withdraw it
 		return s.finishSave(saved)
 	}
 	return nil

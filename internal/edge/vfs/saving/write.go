@@ -55,10 +55,28 @@ func (s *Saver) ZeroRange(id filesystem.HandleID, offset, length uint64) error {
 	})
 }
 
-// RefuseWrite may block. It fails a write at offset with cause, and thereby the save that the write belongs to.
-func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, cause error) error {
-	_, err := s.changeRange(writer, offset, 0, true, func(content.File) (int, error) { return 0, cause })
-	return err
+// RefuseWrite returns cause, for a write of length bytes at offset or a change of the size with a length of 0.
+func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, length int, cause error) error {
+	if !s.recoversFromFailedWrite(writer) {
+		s.flushes.RefuseWrite(writer, offset, length, cause)
+	}
+	return cause
+}
+
+// RefuseBlockedUser implements filesystem.FileSystem.
+func (s *Saver) RefuseBlockedUser(id filesystem.HandleID, offset int64, length int) {
+	_ = s.runner.RunOnHandle(id, func(writer *opens.Handle) error { // a closed handle has no save
+		if writer.IsWriter() {
+			s.flushes.RefuseBlockedUser(writer, offset, length)
+		}
+		return nil
+	})
+}
+
+// recoversFromFailedWrite reports whether writer belongs to a database with a journal. That rolls its transaction back,
+// or leaves the journal for the next connection to do so. The journal's earlier records are committed transactions.
+func (s *Saver) recoversFromFailedWrite(writer *opens.Handle) bool {
+	return namespace.IsJournalName(writer.Node().Key().Name) || s.judge.IsJournaledWriter(writer)
 }
 
 // writeData blocks.
@@ -89,8 +107,7 @@ func (s *Saver) changeRange(writer *opens.Handle, offset int64, length int, ends
 	if err == nil && endsRequest {
 		err = s.waitForMarker(writer, markerPosition)
 	}
-	// A database handles a failed write to its journal, whose earlier records are committed transactions.
-	if err != nil && !namespace.IsJournalName(written.Key().Name) {
+	if err != nil && !s.recoversFromFailedWrite(writer) {
 		working.AddUnsavedWriter(writer)
 		s.flushes.FailSave(written, workingcopy.NewSaveFailure(err))
 	}
@@ -103,6 +120,7 @@ func (s *Saver) writeFile(writer *opens.Handle, offset int64, length int, change
 	if offset < 0 || offset > namespace.MaxFileBytes-int64(length) {
 		return 0, 0, filesystem.ErrTooLarge
 	}
+	s.flushes.NoteChangeAfterRefusal(writer, offset, length)
 	s.checkpoints.NoteRepetition(writer, offset, length)
 	s.judge.NoteWrite(writer, uint64(offset), uint64(offset)+uint64(length))
 	err = s.monitor.RunUnlocked(func() (err error) {
@@ -114,6 +132,9 @@ func (s *Saver) writeFile(writer *opens.Handle, offset int64, length int, change
 
 // checkChange precedes a write at offset, or a change of the size to more than 0 with an offset of 0.
 func (s *Saver) checkChange(writer *opens.Handle, offset int64) error {
+	if err := records.CheckDiscardedSave(writer); err != nil {
+		return err
+	}
 	if err := s.flushes.CheckGuardedChange(writer, offset); err != nil {
 		return err
 	}
@@ -149,6 +170,8 @@ func (s *Saver) ResizeFile(writer *opens.Handle, size uint64) error {
 		if err := s.checkChange(writer, 0); err != nil {
 			return err
 		}
+	} else if err := records.CheckDiscardedSave(writer); err != nil {
+		return err
 	} else if err := s.flushes.RouteMemberChange(writer); err != nil {
 		return err
 	}
@@ -182,6 +205,8 @@ func (s *Saver) TruncateFile(writer *opens.Handle, size uint64) {
 		workingcopy.Get(writer.Node()).ForgetEarlierWrites()
 	}
 	s.beginChange(writer, -1)
+	s.flushes.NoteChangeAfterRefusal(writer, int64(size), 0)
+	workingcopy.Get(writer.Node()).Failure().RecordResize(writer, size == s.tree.GetView(writer.Node().Key()).GetSize())
 	s.checkpoints.NoteRepetition(writer, -1, 0)
 	s.markWritten(writer)
 }

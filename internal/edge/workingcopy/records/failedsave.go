@@ -74,11 +74,11 @@ func (f *Flushes) CheckGuardedChange(writer *opens.Handle, offset int64) error {
 	if resume.guard == GuardNone {
 		return nil
 	}
-	err := f.markers.RefuseResumedSave(WriterKey{writer.Node().Key(), writer.UID()})
-	if resume.guard == GuardAllAccess || offset > 0 {
-		if resume.guard = GuardAllAccess; writer.IsCreator() {
-			f.FailSave(writer.Node(), workingcopy.NewSaveFailure(err))
-		}
+	// Parallel writes arrive in any order. A client that has created the file, or has had the error, may be filling it anew.
+	mayBeRewrite := offset == 0 || writer.IsCreator() || writer.Node().File().Size() == 0 && f.markers.findDiscardedSave(GetWriterKey(writer)) != nil
+	err := f.markers.RefuseResumedSave(GetWriterKey(writer))
+	if resume.guard == GuardAllAccess || !mayBeRewrite {
+		resume.guard = GuardAllAccess
 		return err
 	}
 	resume.guard = GuardNone

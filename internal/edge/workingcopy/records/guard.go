@@ -2,6 +2,7 @@ package records
 
 import (
 	"fmt"
+	"slices"
 
 	"leasefs/internal/core/attachment"
 	"leasefs/internal/core/filesystem"
@@ -66,7 +67,7 @@ func (m *Markers) SelectResumeGuard(op *call.Operation, key namespace.Key, flags
 	found := m.findDiscardedSave(writer)
 	isReported := found != nil && found.isReported || found == nil && m.guardEndTimes != nil && m.guardEndTimes.Contains(writer)
 	switch {
-	case isReported && namespace.IsJournalName(key.Name):
+	case isReported && namespace.IsJournalName(key.Name), m.isLocalConnection(op, key):
 		return GuardNone, nil // its database syncs and rewrites it to recover, and verifies what it replays
 	case found != nil && found.reloadedBy != 0 && found.reloadedBy == op.Client:
 		return GuardNone, nil
@@ -74,12 +75,32 @@ func (m *Markers) SelectResumeGuard(op *call.Operation, key namespace.Key, flags
 		return GuardBlindWrite, nil
 	case found == nil, flags.Truncate, found.isReported && (flags.Append || flags.Exclusive):
 		return GuardNone, nil
-	case found.isReported, flags.Exclusive:
+	case found.isReported, flags.Exclusive, op.IsRemote && m.tree.GetLiveInode(key) == nil: // an SMB client's reopen creates no file
 		return GuardBlindWrite, nil
 	case op.IsRemote:
 		return GuardAllAccess, nil
+	case !flags.WriteOnly && !flags.Append && m.isDatabase(key):
+		return GuardBlindWrite, nil // a new connection reads its header, and needs write access to recover it
 	}
 	return GuardNone, m.reportDiscardedSave(writer)
+}
+
+// isDatabase reports whether a transaction has made the last version of key, or a journal lies beside it.
+func (m *Markers) isDatabase(key namespace.Key) bool {
+	return m.tree.GetLiveInode(key).GetJournalId() != "" || slices.ContainsFunc(namespace.ListJournalNames(key.Name), func(name string) bool {
+		return m.tree.GetLiveInode(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
+	})
+}
+
+// isLocalConnection reports whether op opens a journal for a local process that has its database open for writing.
+// Unlike an SMB client's, such a handle does not outlast the loss of its writes.
+func (m *Markers) isLocalConnection(op *call.Operation, journal namespace.Key) bool {
+	key, isJournal := namespace.GetDatabaseKey(journal)
+	if !isJournal || op.IsRemote {
+		return false
+	}
+	database := m.nodes.GetLinked(key)
+	return database != nil && slices.ContainsFunc(opens.ListWriters(database), func(writer *opens.Handle) bool { return writer.Client() == op.Client })
 }
 
 // mayAppend reports whether a user who has received the error may write at the end of the file without reading it.

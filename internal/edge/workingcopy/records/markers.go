@@ -271,7 +271,7 @@ func (m *Markers) recordDiscardedSaves(closed *nodes.Node) {
 	for _, marker := range getMarkerList(closed).markers {
 		m.addDiscardedSave(marker)
 		if !slices.ContainsFunc(workingcopy.Get(closed).UnsavedWriters(), func(writer *opens.Handle) bool {
-			return writer.UID() == marker.UID && writer.IsAbandoned()
+			return writer.UID() == marker.UID && writer.IsAbandoned() && CheckDiscardedSave(writer) == nil
 		}) {
 			_ = m.RefuseResumedSave(marker.WriterKey) // the call that failed has returned its own error
 		}
