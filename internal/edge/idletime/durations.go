@@ -12,6 +12,8 @@ const (
 	SaveGap = 3 * time.Second
 	// RecreationGap is how long other offices keep a document that a program has loaded and then deleted.
 	RecreationGap = 10 * time.Second
+	// SetSaveGap is the longest pause between two members in one save of a file set.
+	SetSaveGap = 10 * time.Second
 	// MaxPublicationDelay is the longest time for which a change of names waits for the rest of its save. It is no idle time.
 	MaxPublicationDelay = 30 * time.Second
 	// FailedSaveTimeout replaces StalledSaveTimeout for a save that is urgent.

@@ -18,7 +18,13 @@ import (
 func (d *Driver) FollowsTree(op *call.Operation, key namespace.Key) bool {
 	branch := d.fileSets.FindBranch(key)
 	return d.tree.IsBranchDirectory(key) || branch.GetTreeID() != "" && d.tree.IsOnBranch(key) && namespace.IsDocumentSubdirectory(key.Name) &&
-		slices.ContainsFunc(d.sets.ListBranchSessions(branch), func(edited *edits.Session) bool { return edited.State().IsOpenBy(op.UID) && edited.State().HasHandle() })
+		(d.ContinuesSetSave(op, key) ||
+			slices.ContainsFunc(d.sets.ListBranchSessions(branch), func(edited *edits.Session) bool { return edited.State().IsOpenBy(op.UID) && edited.State().HasHandle() }))
+}
+
+// ContinuesSetSave is filesets.Branches.ContinuesSave.
+func (d *Driver) ContinuesSetSave(op *call.Operation, key namespace.Key) bool {
+	return d.branches.ContinuesSave(op, key)
 }
 
 // DrainBranch hastens the end of the branch of key, if IsBranchEnding.

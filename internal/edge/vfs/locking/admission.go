@@ -13,7 +13,7 @@ import (
 )
 
 // followsBranch reports whether op changes key as part of a diverged set, and so needs no lease. That lasts until its user
-// has closed all members. A program that saves them one after another may go on to each member once.
+// has closed all members, and has finished the save that was in progress then.
 // To load a further member, the user must have one open, or the same client must have saved one in this primary term.
 // Only a client that has a member open may load one that is open already.
 func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error) {
@@ -43,6 +43,9 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 	sessions, isConnected := l.sets.ListBranchSessions(branch), l.hub.GetShard(name.Key.DirectoryID).IsConnected()
 	if op.ReadsContent && own != nil && own.State().HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
 		return false, nil // a second program begins a new edit, so the rule for a single document applies
+	}
+	if l.lifecycle.ContinuesSetSave(op, name.Key) {
+		return true, nil
 	}
 	for _, edited := range sessions {
 		member, isMember := edited.State().FindMember(op.UID)
