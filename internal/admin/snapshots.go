@@ -29,13 +29,19 @@ type Snapshot struct {
 type SnapshotChange struct {
 	Snapshot
 	IsDeleted bool `json:"deleted"`
+	// SetAsidePaths are the files whose saves a new snapshot lacks, because this office cannot commit them.
+	SetAsidePaths []string `json:"set_aside,omitempty"`
 }
 
 func (c SnapshotChange) String() string {
 	if c.IsDeleted {
 		return fmt.Sprintf("Deleted the snapshot %q of /%s. Retention now applies to its versions.", c.Name, c.Path)
 	}
-	return fmt.Sprintf("The snapshot %q keeps /%s as of %s.", c.Name, c.Path, FormatTime(c.Time))
+	text := fmt.Sprintf("The snapshot %q keeps /%s as of %s.", c.Name, c.Path, FormatTime(c.Time))
+	if len(c.SetAsidePaths) > 0 {
+		text += fmt.Sprintf(" It lacks the saves of %q, which are set aside; see 'leasefs status'.", c.SetAsidePaths)
+	}
+	return text
 }
 
 // SnapshotsRequest selects the snapshots of a path, of its ancestors and of the directories beneath it.

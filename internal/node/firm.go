@@ -72,7 +72,13 @@ func serveSettingsChange[Request, Response any](p *process, method admin.Method[
 }
 
 func (e *edge) createSnapshot(client *filer.Client, request admin.SnapshotRequest) (admin.SnapshotChange, error) {
-	return e.firm.CreateSnapshot(request, client.PrepareSnapshot)
+	var setAsidePaths []string
+	change, err := e.firm.CreateSnapshot(request, func(sharePath string) (spelledPath, directoryID string, err error) {
+		spelledPath, directoryID, setAsidePaths, err = client.PrepareSnapshot(sharePath)
+		return spelledPath, directoryID, err
+	})
+	change.SetAsidePaths = setAsidePaths
+	return change, err
 }
 
 func (e *edge) refreshQuotas() {

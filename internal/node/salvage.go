@@ -6,6 +6,8 @@ import (
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
+	"leasefs/internal/admin/filer/share"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/edge/pair"
 	"leasefs/internal/edge/vfs"
 )
@@ -23,6 +25,18 @@ func (fs officeFileSystem) WaitCommitted(timeout time.Duration) error {
 		return err
 	}
 	return fs.machine.WaitSalvaged(max(time.Until(deadline), 0).Round(time.Millisecond))
+}
+
+// WaitCommittedBeneath implements share.FileSystem. The paths of the saves that await salvage are unknown, so it waits for all.
+func (fs officeFileSystem) WaitCommittedBeneath(
+	caller filesystem.Caller, directory filesystem.NodeID, name string, timeout time.Duration,
+) ([]filesystem.QuarantinedSave, error) {
+	deadline := time.Now().Add(timeout)
+	quarantined, err := fs.FileSystem.WaitCommittedBeneath(caller, directory, name, timeout)
+	if err != nil {
+		return quarantined, err
+	}
+	return quarantined, fs.machine.WaitSalvaged(min(max(time.Until(deadline), 0), share.CommitTimeout).Round(time.Millisecond))
 }
 
 // drainOffice commits what it can, and fails unless the partner is known to hold no other save.

@@ -123,7 +123,9 @@ func (c *console) restorePath(writer http.ResponseWriter, request *http.Request)
 			return "The file already has the content of that version.", err
 		}
 		if err == nil { // the next page reads the hub's history, and says so if this wait is too short
-			_, _ = callFiler(ctx, c, (*filer.Client).WaitCommitted, admin.WaitRequest{Timeout: time.Second})
+			_, _ = callFiler(ctx, c, func(client *filer.Client, sharePath string) (admin.Empty, error) {
+				return admin.Empty{}, client.WaitCommittedAt(sharePath, time.Second)
+			}, restoration.Path)
 		}
 		if response.RestoredCount > 1 {
 			return fmt.Sprintf("Restored the content as a new version, and %d more files of its set.", response.RestoredCount-1), err

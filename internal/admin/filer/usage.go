@@ -12,9 +12,6 @@ import (
 	"leasefs/internal/core/filesystem"
 )
 
-// snapshotCommitTimeout leaves time for the rest of a command's minute.
-const snapshotCommitTimeout = 30 * time.Second
-
 // ReadUsage implements admin.ReadUsage. It requires root, because the sums include directories that a user cannot search.
 func (c *Client) ReadUsage(request admin.UsageRequest) (admin.UsageResponse, error) {
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
@@ -60,19 +57,31 @@ func (c *Client) locateDirectory(sharePath string) (*share.Location, error) {
 	return target, err
 }
 
-// PrepareSnapshot returns the spelled path and the ID of a directory, once the hub has this office's earlier saves.
-func (c *Client) PrepareSnapshot(sharePath string) (spelledPath, directoryID string, err error) {
-	return describeDirectory(c.locateCommittedDirectory(sharePath, true))
+// PrepareSnapshot returns the spelled path and the ID of a directory, once the hub has this office's earlier saves beneath it,
+// except those of setAsidePaths.
+func (c *Client) PrepareSnapshot(sharePath string) (spelledPath, directoryID string, setAsidePaths []string, err error) {
+	target, quarantined, err := c.locateCommittedDirectory(sharePath, true)
+	if err != nil {
+		return "", "", nil, err
+	}
+	for _, save := range quarantined {
+		setAsidePaths = append(setAsidePaths, save.Path)
+	}
+	return target.Path, target.GetDirectoryID(), setAsidePaths, nil
 }
 
 // LocateCommittedDirectory is PrepareSnapshot, but waits for this office's saves only if the hub lacks the directory.
 func (c *Client) LocateCommittedDirectory(sharePath string) (spelledPath, directoryID string, err error) {
-	return describeDirectory(c.locateCommittedDirectory(sharePath, false))
+	target, _, err := c.locateCommittedDirectory(sharePath, false)
+	if err != nil {
+		return "", "", err
+	}
+	return target.Path, target.GetDirectoryID(), nil
 }
 
 // LocateCommittedPath is LocateCommittedDirectory with the IDs of all components of the path.
 func (c *Client) LocateCommittedPath(sharePath string) (spelledPath string, directoryIDs []string, err error) {
-	target, err := c.locateCommittedDirectory(sharePath, false)
+	target, _, err := c.locateCommittedDirectory(sharePath, false)
 	if err != nil {
 		return "", nil, err
 	}
@@ -82,29 +91,30 @@ func (c *Client) LocateCommittedPath(sharePath string) (spelledPath string, dire
 	return target.Path, directoryIDs, nil
 }
 
-func describeDirectory(target *share.Location, err error) (spelledPath, directoryID string, _ error) {
-	if err != nil {
-		return "", "", err
-	}
-	return target.Path, target.GetDirectoryID(), nil
-}
-
-func (c *Client) locateCommittedDirectory(sharePath string, awaitsSaves bool) (*share.Location, error) {
+func (c *Client) locateCommittedDirectory(sharePath string, awaitsSaves bool) (*share.Location, []filesystem.QuarantinedSave, error) {
 	if err := c.view.Caller.RequireAdministrator(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := c.view.CatchUp(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	target, err := c.locateDirectory(sharePath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if label, err := c.view.FileSystem.GetLabel(target.Attributes.Node); !awaitsSaves && err == nil && !label.IsUncommitted {
-		return target, nil
+		return target, nil, nil
 	}
-	if err := c.view.WaitInSlices(snapshotCommitTimeout, c.view.FileSystem.WaitCommitted); err != nil {
-		return nil, fmt.Errorf("nothing was changed, because this office's saves are not committed yet: %w", err)
+	quarantined, err := c.view.WaitCommitted(target, share.CommitTimeout)
+	if err != nil {
+		return nil, nil, fmt.Errorf("nothing was changed, because this office's saves are not committed yet: %w", err)
 	}
-	return c.locateDirectory(sharePath) // its commit can give a new directory another ID
+	target, err = c.locateDirectory(sharePath) // its commit can give a new directory another ID
+	return target, quarantined, err
+}
+
+// WaitCommittedAt is WaitCommitted for the earlier saves at and beneath sharePath.
+func (c *Client) WaitCommittedAt(sharePath string, timeout time.Duration) error {
+	_, err := c.view.WaitCommittedAt(sharePath, timeout)
+	return err
 }

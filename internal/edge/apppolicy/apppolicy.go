@@ -53,7 +53,8 @@ type Policy struct {
 	branches   *filesets.Branches
 	observed   *observed.Store
 
-	drainCount int // callers of WaitCommitted
+	drainCount    int // callers of WaitCommitted
+	partialDrains []*func(namespace.Key) bool
 }
 
 // New returns a Policy with its collaborators.
@@ -85,6 +86,19 @@ func (p *Policy) EndDrain() { p.drainCount-- }
 // IsDraining reports whether somebody waits for all commits.
 func (p *Policy) IsDraining() bool { return p.drainCount > 0 }
 
+// BeginPartialDrain is BeginDrain for the steps of saves on the names that isSelected accepts. A file set still waits for its members.
+func (p *Policy) BeginPartialDrain(isSelected func(namespace.Key) bool) (endDrain func()) {
+	p.partialDrains = append(p.partialDrains, &isSelected)
+	return func() {
+		p.partialDrains = slices.DeleteFunc(p.partialDrains, func(other *func(namespace.Key) bool) bool { return other == &isSelected })
+	}
+}
+
+// isDrained reports whether somebody waits for all commits, or for those of a subtree with key.
+func (p *Policy) isDrained(key namespace.Key) bool {
+	return p.IsDraining() || slices.ContainsFunc(p.partialDrains, func(isSelected *func(namespace.Key) bool) bool { return (*isSelected)(key) })
+}
+
 // AdviseMember returns the hints that say whether the user uid is in a save of edited.
 func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hints {
 	evidence := GetEvidence(edited)
@@ -93,7 +107,7 @@ func (p *Policy) AdviseMember(edited *edits.Session, uid uint32) editsession.Hin
 	}
 	isOutdated := edited.State().IsBranch() && p.hub.GetShard(edited.Key().DirectoryID).IsConnected()
 	observed := savehint.Observation{
-		IsUrgent: isOutdated || p.IsDraining(), HasReplacement: p.edits.IsMidSave(edited) && !p.isRemovalDrained(edited),
+		IsUrgent: isOutdated || p.isDrained(edited.Key()), HasReplacement: p.edits.IsMidSave(edited) && !p.isRemovalDrained(edited),
 		HasBackup: evidence.backup.Name != "" && p.edits.IsDocumentMissing(edited) && p.tree.GetLiveInode(evidence.backup) != nil,
 	}
 	observed.IsDeletedByReader = evidence.isDeletedByReader && evidence.mayBeRecreated && p.edits.IsDocumentMissing(edited)

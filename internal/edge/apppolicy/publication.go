@@ -44,7 +44,7 @@ func (p *Policy) IsRemovalFinished(removed *edits.Session) bool {
 
 // isRemovalDrained reports whether a removal no longer waits for its replacement, because a mutex or WaitCommitted waits for it.
 func (p *Policy) isRemovalDrained(removed *edits.Session) bool {
-	return GetEvidence(removed).isRemovalAwaited || p.IsDraining() && p.monitor.Now()-GetEvidence(removed).activityTime >= idletime.SaveGap
+	return GetEvidence(removed).isRemovalAwaited || p.isDrained(removed.Key()) && p.monitor.Now()-GetEvidence(removed).activityTime >= idletime.SaveGap
 }
 
 // IsRemovalFinal reports whether removal, the last record of own's name, commits although own has not ended.
@@ -68,7 +68,7 @@ func (p *Policy) IsRemovalFinal(own *edits.Session, removal *oplog.Record) bool 
 	maySave := removal.AppendTime <= own.BeginTime() ||
 		slices.ContainsFunc(own.Writers(), func(writer *opens.Handle) bool { return writer.Node().Link() == nodes.LinkCurrent })
 	hasOtherNames := slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Key() != own.Key() })
-	isFinished, isDrained, isAwaited := p.IsRemovalFinished(own), p.IsDraining(), group.Transfer.IsAwaited.Load()
+	isFinished, isDrained, isAwaited := p.IsRemovalFinished(own), p.isDrained(own.Key()), group.Transfer.IsAwaited.Load()
 	return hasOtherNames && (!maySave || isDrained || isAwaited) || isDrained && (isFinished || !own.State().HasHandle()) ||
 		isFinished && idleTime >= idletime.RecreationGap && (isAwaited || p.dispatcher.HasSuccessors(group))
 }
@@ -145,6 +145,6 @@ func (p *Policy) FindEmptying(key namespace.Key) *oplog.Record {
 func (p *Policy) IsEmptyingDeferred(record *oplog.Record) bool {
 	group := record.Group()
 	return p.FindEmptying(record.Key()) == record && p.monitor.Now()-record.AppendTime < idletime.StalledSaveTimeout &&
-		!p.IsDraining() && !group.Transfer.IsAwaited.Load() &&
+		!p.isDrained(record.Key()) && !group.Transfer.IsAwaited.Load() &&
 		!slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return other.Mutation.GetChangesPermissions() })
 }

@@ -162,16 +162,23 @@ func (o *Outcomes) ListQuarantined() (saves []filesystem.QuarantinedSave) {
 	defer o.monitor.Unlock()
 	groups := o.listFailingGroups()
 	for _, group := range groups[:min(len(groups), maxReportedFailures)] {
-		record := group.Records[0]
-		name := record.Mutation.GetInode().GetName()
-		if directory := o.nodes.GetDirectoryByID(record.Key().DirectoryID); directory != nil {
-			name = directory.JoinPath(name)
-		}
-		saves = append(saves, filesystem.QuarantinedSave{
-			Path: name, SaveTime: time.Unix(0, record.Mutation.GetSaveTime()), Cause: o.commitFailures[group].cause.Error(),
-		})
+		saves = append(saves, *o.FindQuarantined(group))
 	}
 	return saves
+}
+
+// FindQuarantined returns nil unless only a repair or an administrator can take group out of the log.
+func (o *Outcomes) FindQuarantined(group *oplog.Group) *filesystem.QuarantinedSave {
+	failure := o.commitFailures[group]
+	if failure == nil || canQuarantine(group) {
+		return nil
+	}
+	record := group.Records[0]
+	name := record.Mutation.GetInode().GetName()
+	if directory := o.nodes.GetDirectoryByID(record.Key().DirectoryID); directory != nil {
+		name = directory.JoinPath(name)
+	}
+	return &filesystem.QuarantinedSave{Path: name, SaveTime: time.Unix(0, record.Mutation.GetSaveTime()), Cause: failure.cause.Error()}
 }
 
 // DiscardQuarantined deletes the saves that are quarantined, unless one more attempt succeeds.

@@ -134,6 +134,11 @@ func (fs *FileSystem) ListSessionContents() []*api.Content { return fs.status.Li
 // NeedsReplacedVersions is filesets.Branches.NeedsReplacedVersions.
 func (fs *FileSystem) NeedsReplacedVersions() bool { return fs.branches.NeedsReplacedVersions() }
 
+// WaitCommittedBeneath is manage.StatusReader.WaitCommittedBeneath.
+func (fs *FileSystem) WaitCommittedBeneath(caller filesystem.Caller, directory filesystem.NodeID, name string, timeout time.Duration) ([]filesystem.QuarantinedSave, error) {
+	return fs.status.WaitCommittedBeneath(caller, directory, name, timeout, fs.outcomes.FindQuarantined)
+}
+
 // ListQuarantined is outbox.Outcomes.ListQuarantined.
 func (fs *FileSystem) ListQuarantined() []filesystem.QuarantinedSave {
 	return fs.outcomes.ListQuarantined()

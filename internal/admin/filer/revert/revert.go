@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type reversion struct {
 	response admin.RevertResponse
 	// unrestoredIDs has the files that did not get their earlier names back, and so keep their present ones.
 	unrestoredIDs map[string]bool
+	// changedRoots has the path of the request, and then those of the steps outside it, such as the former name of a moved file.
+	changedRoots []string
 }
 
 // Run implements admin.Revert.
@@ -51,9 +54,10 @@ func Run(view *share.View, reader *history.Reader, findUser func(text string) (a
 	r := &reversion{view: view, history: reader, unrestoredIDs: map[string]bool{}, isDryRun: request.IsDryRun, response: admin.RevertResponse{
 		IsDryRun: request.IsDryRun, Kept: []admin.KeptName{}, Failures: []admin.RestoreFailure{}, User: fmt.Sprint(view.Caller.UID), StartTime: time.Now(),
 	}}
+	var earlierSetAside []filesystem.QuarantinedSave
 	activity, err := reader.NewActivityReader(request.Path, request.Since)
 	if err == nil { // the log must have what this office has changed, also in an interrupted revert
-		err = view.WaitInSlices(share.HubTimeout, view.FileSystem.WaitCommitted)
+		earlierSetAside, err = view.WaitCommitted(activity.Target, share.CommitTimeout)
 	}
 	if err != nil {
 		return admin.RevertResponse{}, err
@@ -65,13 +69,37 @@ func Run(view *share.View, reader *history.Reader, findUser func(text string) (a
 	if err != nil {
 		return admin.RevertResponse{}, err
 	}
+	r.changedRoots = []string{activity.Target.Path}
+	for _, save := range earlierSetAside {
+		r.recordKept(save.Path, "a save is set aside in this office: "+save.Cause)
+	}
 	r.directories = newDirectoryReversion(r, plan)
 	r.runSteps(r.selectGroups(plan))
 	if view.Ctx.Err() != nil || request.IsDryRun {
 		return r.response, view.Ctx.Err()
 	}
 	admin.ReportProgress(view.Ctx, r.response.DescribeCounts()+" Waiting for the commits.")
-	return r.response, view.WaitInSlices(time.Hour, view.FileSystem.WaitCommitted)
+	err = r.waitForCommits(earlierSetAside)
+	return r.response, err
+}
+
+// waitForCommits waits for the steps. Each change beneath their paths that is set aside, and is not in reported, is a failure.
+func (r *reversion) waitForCommits(reported []filesystem.QuarantinedSave) error {
+	for _, sharePath := range r.changedRoots {
+		setAside, err := r.view.WaitCommittedAt(sharePath, time.Hour)
+		for _, save := range setAside {
+			if !slices.ContainsFunc(reported, func(other filesystem.QuarantinedSave) bool {
+				return other.Path == save.Path && other.SaveTime.Equal(save.SaveTime)
+			}) {
+				reported = append(reported, save)
+				r.recordStep(save.Path, false, errors.New("the change is set aside: "+save.Cause))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // runSteps repeats the steps that wait for another, because any of them may need a name or a directory that another provides.
@@ -105,6 +133,9 @@ func (r *reversion) recordStep(sharePath string, isRemoved bool, err error) {
 		action, response.RemovedCount = "remove", response.RemovedCount+1
 	default:
 		response.RestoredCount++
+	}
+	if root := r.changedRoots[0]; err == nil && root != "" && !strings.HasPrefix(sharePath+"/", root+"/") {
+		r.changedRoots = append(r.changedRoots, sharePath)
 	}
 	if r.isDryRun && err == nil {
 		response.Planned = appendBounded(response.Planned, admin.RevertStep{Action: action, Path: sharePath})

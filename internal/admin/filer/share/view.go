@@ -38,6 +38,9 @@ type FileSystem interface {
 	filesystem.Pinner
 	// ReturnLeases gives up the leases that are not in use, and waits until the hub knows.
 	ReturnLeases(timeout time.Duration) error
+	// WaitCommittedBeneath waits for the changes that precede the call, beneath directory or in the file set of its entry name.
+	// It returns those that cannot be committed.
+	WaitCommittedBeneath(caller filesystem.Caller, directory filesystem.NodeID, name string, timeout time.Duration) ([]filesystem.QuarantinedSave, error)
 	// ListQuarantined returns the oldest of the changes that cannot be committed.
 	ListQuarantined() []filesystem.QuarantinedSave
 	// DiscardQuarantined deletes the saves that cannot be committed.

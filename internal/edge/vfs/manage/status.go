@@ -17,7 +17,6 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
-	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/monitor"
@@ -187,40 +186,6 @@ func (s *StatusReader) GetStatus() filesystem.Status {
 		}
 	}
 	return status
-}
-
-// WaitCommitted implements filesystem.FileSystem.
-func (s *StatusReader) WaitCommitted(timeout time.Duration) error {
-	return s.runner.Run(filesystem.Caller{}, func(op *call.Operation) error {
-		s.checkpoints.PublishRecoveredCheckpoints()
-		s.policy.BeginDrain()
-		defer s.policy.EndDrain()
-		// The release that publishes a closed file arrives after close(2) has returned.
-		isReleaseDue := func(open *opens.Handle) bool {
-			return workingcopy.Get(open.Node()).HasUnpublishedChanges() && open.Node().Link() == nodes.LinkCurrent &&
-				(opens.CountReleasingWriters(open.Node()) > 0 || open.FlushTime() > 0 && s.monitor.Now()-open.FlushTime() < idletime.Linger)
-		}
-		isCommitted := func() bool {
-			return !s.hasCommitsDue() && len(s.opens.ListHandles(isReleaseDue)) == 0
-		}
-		if err := s.hubCalls.WaitUntil(op, nil, s.monitor.Changed(), func() bool { return isCommitted() || s.monitor.Now()-op.Start > timeout }); err != nil {
-			return err
-		}
-		if !isCommitted() {
-			return fmt.Errorf("%d changes are still uncommitted after %s", s.log.Len(), timeout)
-		}
-		return nil
-	})
-}
-
-// hasCommitsDue reports whether the log has more than the steps of saves that open applications have yet to finish.
-func (s *StatusReader) hasCommitsDue() bool {
-	for group := range s.log.Waiting {
-		if group.IsSealed || !slices.ContainsFunc(group.Records, s.policy.IsAwaitingApplication) {
-			return true
-		}
-	}
-	return s.dispatcher.IsCommitting()
 }
 
 // WaitCurrent implements filesystem.FileSystem.
