@@ -1,11 +1,13 @@
 package oplog
 
-// ListGroupsBefore returns the groups that were begun before the record with sequence, and have a record for which isMatch is true.
-// A later record that supersedes one of theirs stays in such a group.
-func (l *Log) ListGroupsBefore(sequence uint64, isMatch func(*Record) bool) (groups []*Group) {
+// IsBegunBefore reports whether the group was begun before the record with sequence. Later records may have superseded its own.
+func (g *Group) IsBegunBefore(sequence uint64) bool { return g.id < sequence }
+
+// ListGroups returns the groups with a record for which isMatch is true.
+func (l *Log) ListGroups(isMatch func(*Record) bool) (groups []*Group) {
 	isListed := map[*Group]bool{}
 	for record := range l.Records {
-		if group := record.group; group.id < sequence && !isListed[group] && isMatch(record) {
+		if group := record.group; !isListed[group] && isMatch(record) {
 			groups, isListed[group] = append(groups, group), true
 		}
 	}

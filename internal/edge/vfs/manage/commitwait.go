@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"leasefs/api"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
@@ -102,7 +103,11 @@ func (s *StatusReader) WaitCommittedBeneath(
 		}); err != nil {
 			return err
 		}
-		sequence := s.log.GetNextSequence()
+		sequence, wallTime := s.log.GetNextSequence(), s.monitor.ReadWallTime()
+		isAwaited := func(record *oplog.Record) bool { // a save that is set aside gets a new record
+			isEarlierCopy := record.Mutation.GetMode() == api.Mutation_RECOVERY && record.Mutation.GetSaveTime() <= wallTime
+			return (record.Group().IsBegunBefore(sequence) || isEarlierCopy) && scope.mayContain(record)
+		}
 		isSettled := func(group *oplog.Group) bool {
 			return !s.log.HasGroup(group) || findQuarantined(group) != nil || s.isAwaitingApplication(group)
 		}
@@ -113,13 +118,13 @@ func (s *StatusReader) WaitCommittedBeneath(
 				pending = pending[1:]
 			}
 			if len(pending) == 0 {
-				pending = slices.DeleteFunc(s.log.ListGroupsBefore(sequence, scope.mayContain), isSettled)
+				pending = slices.DeleteFunc(s.log.ListGroups(isAwaited), isSettled)
 			}
 			return len(pending) == 0
 		}); err != nil {
 			return err
 		}
-		for _, group := range s.log.ListGroupsBefore(s.log.GetNextSequence(), scope.mayContain) {
+		for _, group := range s.log.ListGroups(isAwaited) {
 			if save := findQuarantined(group); save != nil && len(quarantined) < maxReportedSaves {
 				quarantined = append(quarantined, *save)
 			}
