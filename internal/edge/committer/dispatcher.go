@@ -18,26 +18,20 @@ import (
 )
 
 const (
-	// The weight limit bounds the groups in flight. Awaited groups and new directories may exceed it. It is what the link
-	// carries in a round trip and commitTime, within two bounds. A group weighs its bytes, also within two bounds.
-	minWeightLimit, maxWeightLimit = 96 * maxGroupWeight, maxStartedCommits * maxGroupWeight
-	minGroupWeight, maxGroupWeight = 8 << 10, 64 << 10
-	// commitTime covers the lease, the announcement and the requests to a slow object store: a pack, its index and the archive.
-	commitTime = 2 * time.Second
-	// maxStartedCommits is below the number of requests that the hub queues for an office.
-	maxStartedCommits = 1536
-	// maxPausedCommits bounds the groups that have started and do not count against the weight limit.
-	maxPausedCommits = 1024
 	// commitDelay lets the chmod and utimes that follow a save join its version.
 	commitDelay = 10 * time.Millisecond
 	// pollInterval is how often a group is examined while it waits for an application.
 	pollInterval = 100 * time.Millisecond
+	// awaitedQueue is the index of the queue with the groups that a user waits for.
+	awaitedQueue = sizeClassCount
 )
 
 // Office is what a Dispatcher needs of the file system. No method blocks.
 type Office interface {
 	// IsShardReady reports whether a shard accepts commits.
 	IsShardReady(shard uint32) bool
+	// IsFeedBehind reports whether the catalog has a change of key that a connected shard's change feed has yet to deliver.
+	IsFeedBehind(key namespace.Key) bool
 	// IsDeferred reports whether record is a step of a save that other offices must not see by itself.
 	IsDeferred(record *oplog.Record) bool
 	// HasSharedWriter reports whether record is of a shared set that a participant is still changing. That also holds back a sealed group.
@@ -66,9 +60,9 @@ type Dispatcher struct {
 	office Office // of the running Dispatch
 	log    *oplog.Log
 	states map[*oplog.Group]*groupState
-	// urgent and ordinary have the groups to examine, by shard. Only the ordinary ones wait for room below weightLimit.
-	urgent, ordinary [][]*oplog.Group
-	nextShard        int
+	// queues has the groups to examine, by shard. Those of awaitedQueue do not wait for the budget; the others are by size class.
+	queues    [][sizeClassCount + 1][]*oplog.Group
+	nextShard int
 	// young and polled have the timers of commitDelay and pollInterval, each in the order of expiry.
 	young, polled []timer
 	successors    map[*oplog.Group][]*oplog.Group
@@ -77,19 +71,19 @@ type Dispatcher struct {
 	// waitingSaves has the lease keys of the sets with many groups and an incomplete save. One group is examined for all of them.
 	waitingSaves map[namespace.Key]timer
 
-	weights     map[*oplog.Group]uint64 // of the groups that have started
-	totalWeight uint64                  // of those that are not paused
-	weightLimit uint64                  // of the running Dispatch
-	paused      map[*oplog.Group]bool
+	started map[*oplog.Group]startedCommit
+	budget  commitBudget // has those of them that are not paused
+	paused  map[*oplog.Group]bool
+	blocked blockedGroups
 }
 
 type groupState struct {
-	isUrgent, isOrdinary bool // the group is in that queue
-	isYoung, isPolled    bool // it has that timer
-	predecessor          *oplog.Group
-	setDeadline          time.Duration // 0 until the group first waits for its file set
-	setWaitTime          time.Duration // the start of that wait
-	memberCount          int           // the most dependent members that have waited with the group
+	isQueued          [sizeClassCount + 1]bool // the group is in that queue
+	isYoung, isPolled bool                     // it has that timer
+	predecessor       *oplog.Group
+	setDeadline       time.Duration // 0 until the group first waits for its file set
+	setWaitTime       time.Duration // the start of that wait
+	memberCount       int           // the most dependent members that have waited with the group
 }
 
 type timer struct {
@@ -101,14 +95,17 @@ type timer struct {
 func NewDispatcher(log *oplog.Log, shardCount uint32) *Dispatcher {
 	return &Dispatcher{
 		log: log, states: map[*oplog.Group]*groupState{}, successors: map[*oplog.Group][]*oplog.Group{},
-		weights: map[*oplog.Group]uint64{}, paused: map[*oplog.Group]bool{}, setsByDocument: map[namespace.Key][]namespace.SetID{},
-		urgent: make([][]*oplog.Group, shardCount), ordinary: make([][]*oplog.Group, shardCount), waitingSaves: map[namespace.Key]timer{},
+		started: map[*oplog.Group]startedCommit{}, paused: map[*oplog.Group]bool{}, setsByDocument: map[namespace.Key][]namespace.SetID{},
+		queues: make([][sizeClassCount + 1][]*oplog.Group, shardCount), waitingSaves: map[namespace.Key]timer{},
+		budget:  commitBudget{unconfirmed: make([][]startedCommit, shardCount)},
+		blocked: blockedGroups{queues: map[Blocker][]*oplog.Group{}, blockers: map[*oplog.Group]Blocker{}, retried: map[*oplog.Group]Blocker{}},
 	}
 }
 
 // Dispatch starts the commits that are ready. It returns the time until it is due again, at most maxDelay.
 func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.Duration {
-	d.office, d.weightLimit = office, min(max(office.EstimateUploadWindow(commitTime), minWeightLimit), maxWeightLimit)
+	d.office = office
+	d.budget.updateLimits(office, now)
 	defer func() { d.office = nil }()
 	maps.DeleteFunc(d.waitingSaves, func(_ namespace.Key, wait timer) bool { return wait.expiry <= now })
 	for _, group := range d.log.TakeChanged() {
@@ -116,11 +113,15 @@ func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.D
 		if d.Wake(group); group.IsClaimed() { // it may have been dropped, or merged into another
 			d.wakeSuccessors(group)
 		}
+		if len(group.Records) == 0 {
+			d.endBlocking(group)
+		}
 	}
+	d.retryBlockedGroups(now)
 	d.expireTimers(&d.young, now, func(state *groupState) { state.isYoung = false })
 	d.expireTimers(&d.polled, now, func(state *groupState) { state.isPolled = false })
 	// The shards take turns. Nothing is sealed while its shard is unreachable, so that saves coalesce in an outage.
-	for idleCount := 0; idleCount < len(d.urgent); d.nextShard = (d.nextShard + 1) % len(d.urgent) {
+	for idleCount := 0; idleCount < len(d.queues); d.nextShard = (d.nextShard + 1) % len(d.queues) {
 		if idleCount++; d.examineNext(d.nextShard, now) {
 			idleCount = 0
 		}
@@ -129,6 +130,9 @@ func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.D
 		if len(timers) > 0 {
 			maxDelay = min(maxDelay, timers[0].expiry-now)
 		}
+	}
+	if len(d.blocked.timers) > 0 {
+		maxDelay = min(maxDelay, d.blocked.timers[0].expiry-now)
 	}
 	return maxDelay
 }
@@ -139,12 +143,18 @@ func (d *Dispatcher) Wake(group *oplog.Group) {
 	if state == nil {
 		return
 	}
-	queues, isQueued := d.ordinary, &state.isOrdinary
-	if group.Transfer.IsAwaited.Load() || group.Records[0].IsNewDirectory() {
-		queues, isQueued = d.urgent, &state.isUrgent
+	switch _, isBlocked := d.blocked.blockers[group]; {
+	case group.Transfer.IsAwaited.Load():
+		d.enqueueGroup(group, state, awaitedQueue)
+	case !isBlocked && !slices.Contains(state.isQueued[:sizeClassCount], true):
+		d.enqueueGroup(group, state, selectSizeClass(group))
 	}
-	if shard := namespace.SelectShard(group.Records[0].Key().DirectoryID, uint32(len(queues))); !*isQueued {
-		queues[shard], *isQueued = append(queues[shard], group), true
+}
+
+func (d *Dispatcher) enqueueGroup(group *oplog.Group, state *groupState, queueIndex int) {
+	if !state.isQueued[queueIndex] {
+		queue := &d.queues[namespace.SelectShard(group.Records[0].Key().DirectoryID, uint32(len(d.queues)))][queueIndex]
+		*queue, state.isQueued[queueIndex] = append(*queue, group), true
 	}
 }
 
@@ -161,10 +171,15 @@ func (d *Dispatcher) Prioritize(group *oplog.Group) {
 
 // Finish records that a started group has left the log, or waits again.
 func (d *Dispatcher) Finish(group *oplog.Group) {
-	d.totalWeight -= d.weights[group]
-	delete(d.weights, group)
+	finished := d.started[group]
+	delete(d.started, group)
+	if d.budget.releaseShare(finished); group.IsClaimed() {
+		d.budget.holdUntilConfirmed(finished)
+	}
 	d.pruneDocumentSets()
-	d.wakeSuccessors(group)
+	if _, isBlocked := d.blocked.blockers[group]; !isBlocked {
+		d.wakeSuccessors(group)
+	}
 }
 
 func (d *Dispatcher) wakeSuccessors(group *oplog.Group) {
@@ -181,23 +196,25 @@ func (d *Dispatcher) wakeSuccessors(group *oplog.Group) {
 func (d *Dispatcher) HasSuccessors(group *oplog.Group) bool { return len(d.successors[group]) > 0 }
 
 // IsCommitting reports whether a group has started and not finished.
-func (d *Dispatcher) IsCommitting() bool { return len(d.weights) > 0 }
-
-// CanPause reports whether Pause may be called.
-func (d *Dispatcher) CanPause() bool { return len(d.paused) < maxPausedCommits }
+func (d *Dispatcher) IsCommitting() bool { return len(d.started) > 0 }
 
 // Pause lets another group start while a started one waits for long, until resume is called.
 func (d *Dispatcher) Pause(group *oplog.Group) (resume func()) {
-	weight := d.weights[group]
-	d.paused[group], d.totalWeight = true, d.totalWeight-weight
+	started := d.started[group]
+	d.paused[group] = true
+	d.budget.releaseShare(started)
 	return func() {
 		delete(d.paused, group)
-		d.totalWeight += weight
+		d.budget.reserveShare(started)
 	}
 }
 
-// IsPaused reports whether group is between Pause and resume.
-func (d *Dispatcher) IsPaused(group *oplog.Group) bool { return d.paused[group] }
+// IsPaused reports whether group is between Pause and resume, or has not started since Block.
+func (d *Dispatcher) IsPaused(group *oplog.Group) bool {
+	_, isBlocked := d.blocked.blockers[group]
+	_, isRetried := d.blocked.retried[group]
+	return d.paused[group] || isBlocked || isRetried && !group.IsClaimed()
+}
 
 // getState returns nil for a group that no longer waits.
 func (d *Dispatcher) getState(group *oplog.Group) *groupState {
@@ -227,18 +244,25 @@ func popFront[T any](queue *[]T) T {
 
 // examineNext reports whether a shard had a group to examine.
 func (d *Dispatcher) examineNext(shard int, now time.Duration) bool {
-	isUrgent, queue := len(d.urgent[shard]) > 0, &d.urgent[shard]
-	if !isUrgent {
-		queue = &d.ordinary[shard]
+	queues, queueIndex := &d.queues[shard], awaitedQueue
+	for sizeClass := 0; len(queues[queueIndex]) == 0; sizeClass++ {
+		if sizeClass == sizeClassCount {
+			return false
+		} else if len(queues[sizeClass]) > 0 && d.budget.hasRoom(sizeClass) {
+			queueIndex = sizeClass
+		}
 	}
-	isFull := d.totalWeight >= d.weightLimit || len(d.weights)-len(d.paused) >= maxStartedCommits
-	if len(*queue) == 0 || !isUrgent && isFull || !d.office.IsShardReady(uint32(shard)) {
+	if !d.office.IsShardReady(uint32(shard)) {
 		return false
 	}
-	group := popFront(queue)
+	group := popFront(&queues[queueIndex])
 	if state := d.getState(group); state != nil {
-		state.isUrgent, state.isOrdinary = state.isUrgent && !isUrgent, state.isOrdinary && isUrgent
-		d.examineGroup(group, state, now)
+		// The group may have grown since it was queued.
+		if state.isQueued[queueIndex] = false; queueIndex != awaitedQueue && selectSizeClass(group) > queueIndex {
+			d.Wake(group)
+		} else {
+			d.examineGroup(group, state, now)
+		}
 	}
 	return true
 }
@@ -278,9 +302,10 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 		for _, part := range parts {
 			d.log.Claim(part)
 			delete(d.states, part)
+			delete(d.blocked.blockers, part)
 		}
-		d.weights[parts[0]] = computeWeight(parts[0])
-		d.totalWeight += d.weights[parts[0]]
+		d.started[parts[0]] = measureCommit(parts[0])
+		d.budget.reserveShare(d.started[parts[0]])
 		d.office.StartCommit(parts)
 	}
 }
@@ -290,22 +315,6 @@ func (d *Dispatcher) poll(group *oplog.Group, state *groupState, now time.Durati
 	if !state.isPolled {
 		state.isPolled, d.polled = true, append(d.polled, timer{group, now + pollInterval})
 	}
-}
-
-func countBytes(group *oplog.Group) (byteCount uint64) {
-	for _, record := range group.Records {
-		byteCount += record.Draft.GetSize()
-	}
-	return byteCount
-}
-
-// computeWeight gives a group without bytes the largest weight, because no upload limits the rate of such groups.
-func computeWeight(group *oplog.Group) uint64 {
-	byteCount := countBytes(group)
-	if byteCount == 0 {
-		return maxGroupWeight
-	}
-	return min(max(byteCount, minGroupWeight), maxGroupWeight)
 }
 
 func getAppendTime(group *oplog.Group) time.Duration {

@@ -24,6 +24,7 @@ type office struct {
 	now          time.Duration
 
 	isCut        bool
+	isFeedBehind bool
 	activity     committer.SetActivity
 	deferredName string
 	started      []*oplog.Group
@@ -50,6 +51,8 @@ func (o *office) IsDeferred(record *oplog.Record) bool { return record.Key().Nam
 func (*office) IsBeingReplaced(*oplog.Record) bool     { return false }
 
 func (o *office) EstimateUploadWindow(time.Duration) uint64 { return o.uploadWindow }
+
+func (o *office) IsFeedBehind(namespace.Key) bool { return o.isFeedBehind }
 
 func (*office) CanDelayCommit(uint64) bool { return true }
 

@@ -61,14 +61,13 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 			}
 			continue
 		}
+		transfer.SetRemainingBytes(0)
 		var mutex sync.Mutex
 		var results []error
 		finished := config.Scheduler.NewCond(&mutex)
 		for _, index := range batch {
 			config.Scheduler.Go(func() {
-				own := &content.Transfer{IgnoreStored: transfer.IgnoreStored}
-				own.IsAwaited.Store(transfer.IsAwaited.Load())
-				err := upload(index, own)
+				err := upload(index, &content.Transfer{IgnoreStored: transfer.IgnoreStored, Parent: transfer})
 				mutex.Lock()
 				defer mutex.Unlock()
 				results = append(results, err)

@@ -2,6 +2,7 @@ package committer_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +52,42 @@ func TestLaterVersionsShareRoundTripsAfterTheFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// reportingStore reports each draft as unsent, and then whether it is awaited after uploadRoundTrip.
+type reportingStore struct {
+	content.Store
+	awaitedCount atomic.Int32
+}
+
+func (s *reportingStore) Upload(draft *api.Draft, transfer *content.Transfer) (*api.Content, error) {
+	transfer.SetRemainingBytes(draft.GetSize())
+	if time.Sleep(uploadRoundTrip); transfer.HasWaiter() {
+		s.awaitedCount.Add(1)
+	}
+	transfer.AddRemainingBytes(-int64(draft.GetSize()))
+	return &api.Content{Size: draft.GetSize()}, nil
+}
+
+func TestConcurrentUploadsShareThePriorityAndProgressOfTheirGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, err := sched.NewSystem()
+		require.NoError(t, err)
+		var records []*oplog.Record
+		var mutations []*api.Mutation
+		for _, lineageID := range []string{"shp", "shx", "dbf"} {
+			save := &api.Mutation{Inode: &api.Inode{Kind: api.Kind_KIND_FILE}}
+			records, mutations = append(records, &oplog.Record{Mutation: save, Draft: &api.Draft{LineageId: lineageID, Size: 100_000}}), append(mutations, save)
+		}
+		store, transfer := &reportingStore{}, &content.Transfer{}
+		var remainingBytes atomic.Uint64
+		time.AfterFunc(uploadRoundTrip/2, func() {
+			remainingBytes.Store(transfer.RemainingBytes.Load())
+			transfer.IsAwaited.Store(true)
+		})
+		require.NoError(t, committer.UploadDrafts(committer.Config{Scheduler: scheduler, Content: store}, records, mutations, transfer, nil))
+		require.EqualValues(t, 3, store.awaitedCount.Load())
+		require.EqualValues(t, 300_000, remainingBytes.Load())
+		require.Zero(t, transfer.RemainingBytes.Load())
+	})
 }

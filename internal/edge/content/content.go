@@ -103,6 +103,32 @@ type Transfer struct {
 	Partial atomic.Pointer[api.Content]
 	// IgnoreStored makes the Store upload chunks again instead of reusing their packs.
 	IgnoreStored bool
+	// Parent is set for one of several concurrent uploads. It is awaited with its Parent, and adds to its RemainingBytes.
+	Parent *Transfer
+}
+
+// HasWaiter reports whether t or its Parent is awaited.
+func (t *Transfer) HasWaiter() bool {
+	return t.IsAwaited.Load() || t.Parent != nil && t.Parent.HasWaiter()
+}
+
+// SetRemainingBytes changes RemainingBytes, and that of the Parent by as much.
+func (t *Transfer) SetRemainingBytes(byteCount uint64) {
+	if previous := t.RemainingBytes.Swap(byteCount); t.Parent != nil {
+		t.Parent.AddRemainingBytes(int64(byteCount - previous))
+	}
+}
+
+// AddRemainingBytes adds difference to RemainingBytes and to that of the Parent. Neither falls below 0,
+// since a pipelined upload may still be running when the next one sets them.
+func (t *Transfer) AddRemainingBytes(difference int64) {
+	for isStored := false; !isStored; {
+		previous := t.RemainingBytes.Load()
+		isStored = t.RemainingBytes.CompareAndSwap(previous, uint64(max(int64(previous)+difference, 0)))
+	}
+	if t.Parent != nil {
+		t.Parent.AddRemainingBytes(difference)
+	}
 }
 
 // SentFunc is called when a request that is sent now should reach the hub as the last of packIDs becomes durable.

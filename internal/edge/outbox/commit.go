@@ -5,6 +5,7 @@ package outbox
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -72,17 +73,19 @@ func NewCommitter(
 	}
 }
 
-// commitGroup blocks until the hub has recorded an outcome for group, or the group waits again.
-func (c *Committer) commitGroup(group *oplog.Group) {
+// commitGroup blocks until the hub has recorded an outcome for group, or the group waits again. After a blockedError it is still claimed.
+func (c *Committer) commitGroup(group *oplog.Group) *blockedError {
 	defer delete(c.outcomes.commitFailures, group)
 	defer c.ordering.ForgetCommitAttempts(group)
 	defer c.ordering.EndLeaseWait(group)
 	for retryDelay := hubcall.RetryInterval; len(group.Records) > 0; {
 		err := c.attemptCommit(group)
 		c.ordering.NoteCommitAttempt(group, err)
-		switch {
+		switch blocked, isBlocked := errors.AsType[*blockedError](err); {
 		case c.monitor.IsClosed():
-			return
+			return nil
+		case isBlocked:
+			return blocked
 		case err == nil: // the group may have more records than one request takes
 		case committer.IsPersistent(err):
 			if !c.outcomes.isolateFailure(group, err) {
@@ -98,7 +101,7 @@ func (c *Committer) commitGroup(group *oplog.Group) {
 			c.monitor.Sleep(hubsession.ReconnectInterval)
 			if group.Records[0].IsNewDirectory() && group.OperationID == "" {
 				c.log.Unclaim(group) // the directory can be moved and removed during the outage
-				return
+				return nil
 			}
 			for shard := c.hub.GetShard(group.Records[0].Key().DirectoryID); !c.monitor.IsClosed() && !shard.IsConnected(); {
 				c.monitor.Sleep(hubsession.ReconnectInterval)
@@ -109,6 +112,7 @@ func (c *Committer) commitGroup(group *oplog.Group) {
 			c.monitor.Sleep(retryDelay)
 		}
 	}
+	return nil
 }
 
 // attemptCommit blocks.

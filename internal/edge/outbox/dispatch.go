@@ -106,6 +106,12 @@ func (s *Scheduler) IsShardReady(index uint32) bool {
 		shard.Term().Duration != 0
 }
 
+// IsFeedBehind implements committer.Office.
+func (s *Scheduler) IsFeedBehind(key namespace.Key) bool {
+	shard := s.hub.GetShard(key.DirectoryID)
+	return shard.IsConnected() && shard.Cursor() < s.commits.preparer.catalog.Get(key).GetPosition()
+}
+
 // IsDeferred implements committer.Office.
 func (s *Scheduler) IsDeferred(record *oplog.Record) bool {
 	return s.lifecycle.IsCommitDeferred(record) || s.ordering.IsBehindEarlierSaves(record)

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,10 +44,14 @@ const (
 	// A record made without a lease waits this long for one at a time; see acquireForCommit.
 	provisionalWait = 10 * time.Second
 	companionWait   = time.Second
-	// A group whose new name is leased to an unreachable office asks again after deferredCommitInterval,
-	// and does not count as in flight meanwhile. Groups that the dispatcher cannot pause become conflict copies.
-	deferredCommitInterval = 3 * time.Second
 )
+
+// blockedError ends the attempt to commit a group whose new name is leased to an unreachable office; see committer.Dispatcher.Block.
+type blockedError struct{ committer.Blocker }
+
+func (e *blockedError) Error() string {
+	return fmt.Sprintf("the unreachable office %q holds a name in directory %s", e.Office, e.DirectoryID)
+}
 
 // Preparer gives the mutations of a group their fences and flags.
 type Preparer struct {
@@ -184,12 +189,8 @@ func (p *Preparer) acquireForCommit(key namespace.Key, record *oplog.Record, max
 		return group.Transfer.IsAwaited.Load() && slices.ContainsFunc(group.Records, func(other *oplog.Record) bool { return !other.Mutation.GetCompanion() })
 	}
 	if busy, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy && !isAwaited() && p.shouldDeferCommit(record, busy.Refusal) {
-		resume := p.dispatcher.Pause(group)
-		defer resume()
-		p.monitor.WorkDue().Broadcast()
-		for end := p.monitor.Now() + min(time.Duration(busy.Refusal.GetAvailableIn()), deferredCommitInterval); p.monitor.Now() < end && !isAwaited() &&
-			!p.monitor.IsClosed(); {
-			p.monitor.Sleep(hubsession.ReconnectInterval)
+		if busy.Refusal.GetUnreachable() {
+			return &blockedError{committer.Blocker{Office: busy.Refusal.GetUser().GetOffice(), DirectoryID: key.DirectoryID}}
 		}
 		return err
 	} else if isBusy || errors.Is(err, filesystem.ErrPending) && isAwaited() && p.hub.GetShard(key.DirectoryID).IsCatalogFresh() {
@@ -202,7 +203,7 @@ func (p *Preparer) acquireForCommit(key namespace.Key, record *oplog.Record, max
 // may hold it through a directory lease without using it, and two new directories of one name merge.
 func (p *Preparer) shouldDeferCommit(record *oplog.Record, refusal *api.Refusal) bool {
 	return (refusal.GetUnreachable() || record.IsNewDirectory()) && !record.Mutation.GetCompanion() && !record.IsDeletion() &&
-		p.catalog.Get(record.Key()).GetInode() == nil && p.dispatcher.CanPause()
+		p.catalog.Get(record.Key()).GetInode() == nil
 }
 
 // loadDisplacedVersions may block; see committer.LoadDisplacedVersions.

@@ -61,20 +61,29 @@ func (c *Committer) commitGroups(groups []*oplog.Group) {
 		leaseKey, isFound = c.findSaveKey(group)
 		return isFound
 	})
-	isStaged = isStaged && !c.commitSave(groups, leaseKey)
+	var blocked *blockedError
+	if isStaged {
+		var isCopy bool
+		isCopy, blocked = c.commitSave(groups, leaseKey)
+		isStaged = !isCopy
+	}
 	for _, group := range groups {
-		switch {
-		case c.monitor.IsClosed() || len(group.Records) == 0:
-		case isStaged:
+		if c.monitor.IsClosed() || len(group.Records) == 0 {
+			continue
+		}
+		if !isStaged && blocked == nil {
+			blocked = c.commitGroup(group)
+		}
+		if blocked != nil {
+			c.preparer.dispatcher.Block(group, blocked.Blocker, c.monitor.Now())
+		} else if isStaged {
 			c.log.Unclaim(group)
-		default:
-			c.commitGroup(group)
 		}
 	}
 }
 
 // commitSave blocks. It commits the first of groups, usually all, or else reports that they can only become a conflict copy.
-func (c *Committer) commitSave(groups []*oplog.Group, leaseKey namespace.Key) (isCopy bool) {
+func (c *Committer) commitSave(groups []*oplog.Group, leaseKey namespace.Key) (isCopy bool, blocked *blockedError) {
 	defer func() {
 		for _, group := range groups {
 			delete(c.outcomes.commitFailures, group)
@@ -85,17 +94,19 @@ func (c *Committer) commitSave(groups []*oplog.Group, leaseKey namespace.Key) (i
 	for retryDelay := hubcall.RetryInterval; ; {
 		failed, err := c.attemptSave(groups, leaseKey)
 		if errors.Is(err, errSetContested) {
-			return true
+			return true, nil
+		} else if errors.As(err, &blocked) {
+			return false, blocked
 		}
 		for _, group := range groups {
 			c.ordering.NoteCommitAttempt(group, err)
 		}
 		switch code := control.GetCode(err); {
 		case err == nil || c.monitor.IsClosed():
-			return false
+			return false, nil
 		case committer.IsPersistent(err) && c.outcomes.isolateFailure(failed, err):
 			c.keepBranches(groups)
-			return true
+			return true, nil
 		case committer.IsPersistent(err):
 			c.config.Logger.Error("commit failed; the save stays in the log", "name", leaseKey.String(), "error", err)
 			retryDelay = min(2*retryDelay, maxRetryDelay)

@@ -91,7 +91,7 @@ func (u *upload) runStep(isFinal bool) (*api.Content, error) {
 		current.partial = u.builder.BuildRoot(storeIndex)
 	}
 	// An office that follows the upload has the earlier steps, and fetches this one together with its index.
-	isFollowed := u.transfer.IsAwaited.Load() && hasData && (!isFinal || u.chunkedBytes >= MinStepSize)
+	isFollowed := u.transfer.HasWaiter() && hasData && (!isFinal || u.chunkedBytes >= MinStepSize)
 	if isFollowed {
 		stepShortcuts.attachTo(current.partial)
 	}
@@ -214,7 +214,7 @@ func (u *upload) finishStep(finished *step, err error) {
 	}
 	finished.isDurable = true
 	if !u.isFinished.Load() { // the caller may have passed the transfer to another Upload
-		u.transfer.RemainingBytes.Add(-finished.changedBytes)
+		u.transfer.AddRemainingBytes(-int64(finished.changedBytes))
 	}
 	for len(u.unfinished) > 0 && u.unfinished[0].isDurable {
 		if partial := u.unfinished[0].partial; partial != nil {

@@ -52,7 +52,7 @@ func (u *upload) getPriority() packstore.Priority {
 	switch {
 	case u.isSpeculative:
 		priority.Class = packstore.ClassPrefetch
-	case u.transfer.IsAwaited.Load():
+	case u.transfer.HasWaiter():
 		priority.Class = packstore.ClassAwaited
 	}
 	return priority
@@ -62,7 +62,7 @@ func (u *upload) getPriority() packstore.Priority {
 // whose end is not known yet.
 func (u *upload) submit() (*api.Content, error) {
 	defer u.config.Fetcher.EndConsumer(u.consumer)
-	u.transfer.RemainingBytes.Store(u.view.Size)
+	u.transfer.SetRemainingBytes(u.view.Size)
 	if u.view.Base.GetDepth() > 1 && u.previous == nil {
 		u.config.Tasks.Go(func() { u.config.Fetcher.StartIndex(u.view.Base, u.consumer) })
 	}
@@ -78,7 +78,7 @@ func (u *upload) submit() (*api.Content, error) {
 	}); err != nil {
 		return nil, err
 	}
-	u.transfer.RemainingBytes.Store(remainingBytes)
+	u.transfer.SetRemainingBytes(remainingBytes)
 	if err := u.visitPlan(u.addItem); err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (u *upload) addItem(item planItem) error {
 
 // getStepSize starts small, so that the first bytes reach the link early. A waiting office trails the upload by its largest step.
 func (u *upload) getStepSize() uint64 {
-	if u.transfer.IsAwaited.Load() {
+	if u.transfer.HasWaiter() {
 		return min(max(u.view.Size/awaitedStepCount, minAwaitedStepSize), maxStepSize)
 	}
 	return min(max(u.chunkedBytes/8, MinStepSize), maxStepSize)
