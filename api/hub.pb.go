@@ -214,8 +214,9 @@ type HubRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A request that renews, grants, releases or commits must carry the pair epoch installed by OpenSession.
-	Epoch          uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	LeaseSessionId string `protobuf:"bytes,3,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
+	Epoch                uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LeaseSessionId       string `protobuf:"bytes,3,opt,name=lease_session_id,json=leaseSessionId,proto3" json:"lease_session_id,omitempty"`
+	AcceptsOmittedXattrs bool   `protobuf:"varint,180,opt,name=accepts_omitted_xattrs,json=acceptsOmittedXattrs,proto3" json:"accepts_omitted_xattrs,omitempty"` // see CommitResponse.omitted_xattrs
 	// Types that are valid to be assigned to Body:
 	//
 	//	*HubRequest_Describe
@@ -299,6 +300,13 @@ func (x *HubRequest) GetLeaseSessionId() string {
 		return x.LeaseSessionId
 	}
 	return ""
+}
+
+func (x *HubRequest) GetAcceptsOmittedXattrs() bool {
+	if x != nil {
+		return x.AcceptsOmittedXattrs
+	}
+	return false
 }
 
 func (x *HubRequest) GetBody() isHubRequest_Body {
@@ -2211,8 +2219,10 @@ type AcquireRequest struct {
 	// Of such a request: the directory lease is revoked from an expired session, and the response has entries.
 	IsForSet      bool   `protobuf:"varint,171,opt,name=is_for_set,json=isForSet,proto3" json:"is_for_set,omitempty"`
 	ReleasedFence uint64 `protobuf:"varint,172,opt,name=released_fence,json=releasedFence,proto3" json:"released_fence,omitempty"` // of key, by a release that this request may overtake; the request then waits in the queue
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the request serves a commit and no user, and the entries of its response have at most this size.
+	MaxChangeBytes uint32 `protobuf:"varint,180,opt,name=max_change_bytes,json=maxChangeBytes,proto3" json:"max_change_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
@@ -2339,6 +2349,13 @@ func (x *AcquireRequest) GetIsForSet() bool {
 func (x *AcquireRequest) GetReleasedFence() uint64 {
 	if x != nil {
 		return x.ReleasedFence
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetMaxChangeBytes() uint32 {
+	if x != nil {
+		return x.MaxChangeBytes
 	}
 	return 0
 }
@@ -4654,8 +4671,10 @@ type CommitResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Rejected bool                   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// The entries of all the group's keys and of the conflict copies written, as of the commit or later.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	AppliedWhole  bool     `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
+	Entries      []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	AppliedWhole bool     `protobuf:"varint,3,opt,name=applied_whole,json=appliedWhole,proto3" json:"applied_whole,omitempty"` // the group is rejected, and has taken effect because nobody contests it
+	// Only on the wire. By the index of an entry whose extended attributes are left out, the index of a mutation that has them.
+	OmittedXattrs map[uint32]uint32 `protobuf:"bytes,180,rep,name=omitted_xattrs,json=omittedXattrs,proto3" json:"omitted_xattrs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4709,6 +4728,13 @@ func (x *CommitResponse) GetAppliedWhole() bool {
 		return x.AppliedWhole
 	}
 	return false
+}
+
+func (x *CommitResponse) GetOmittedXattrs() map[uint32]uint32 {
+	if x != nil {
+		return x.OmittedXattrs
+	}
+	return nil
 }
 
 // Watch is a long poll on a shard's change feed. Its cursor acknowledges the announcements up to there.
@@ -6608,12 +6634,13 @@ var File_hub_proto protoreflect.FileDescriptor
 const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"\thub.proto\x12\aleasefs\x1a\rarchive.proto\x1a\rcontent.proto\x1a\rinspect.proto\x1a\n" +
-	"pair.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"\xdc\r\n" +
+	"pair.proto\x1a\x0eprefetch.proto\x1a\x0esettings.proto\x1a\vtypes.proto\"\x93\x0e\n" +
 	"\n" +
 	"HubRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
-	"\x10lease_session_id\x18\x03 \x01(\tR\x0eleaseSessionId\x126\n" +
+	"\x10lease_session_id\x18\x03 \x01(\tR\x0eleaseSessionId\x125\n" +
+	"\x16accepts_omitted_xattrs\x18\xb4\x01 \x01(\bR\x14acceptsOmittedXattrs\x126\n" +
 	"\bdescribe\x18\n" +
 	" \x01(\v2\x18.leasefs.DescribeRequestH\x00R\bdescribe\x12@\n" +
 	"\fopen_session\x18\v \x01(\v2\x1b.leasefs.OpenSessionRequestH\x00R\vopenSession\x129\n" +
@@ -6801,7 +6828,7 @@ const file_hub_proto_rawDesc = "" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12#\n" +
-	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\x8c\x04\n" +
+	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xb7\x04\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -6820,7 +6847,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x04then\x18\xaa\x01 \x01(\v2\x17.leasefs.AcquireRequestR\x04then\x12\x1d\n" +
 	"\n" +
 	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\x12&\n" +
-	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\"\xb5\x02\n" +
+	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\x12)\n" +
+	"\x10max_change_bytes\x18\xb4\x01 \x01(\rR\x0emaxChangeBytes\"\xb5\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x1f\n" +
@@ -7046,11 +7074,15 @@ const file_hub_proto_rawDesc = "" +
 	"\x10older_content_id\x18\x03 \x01(\tR\x0eolderContentId\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
 	"\tdisplaced\x18\x05 \x01(\v2\x0e.leasefs.EntryR\tdisplaced\x12.\n" +
-	"\x13journal_version_ids\x18\x06 \x03(\tR\x11journalVersionIds\"\x83\x01\n" +
+	"\x13journal_version_ids\x18\x06 \x03(\tR\x11journalVersionIds\"\x99\x02\n" +
 	"\x0eCommitResponse\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.leasefs.EntryR\aentries\x12#\n" +
-	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWholeJ\x06\b\xa0\x01\x10\xa1\x01\"{\n" +
+	"\rapplied_whole\x18\x03 \x01(\bR\fappliedWhole\x12R\n" +
+	"\x0eomitted_xattrs\x18\xb4\x01 \x03(\v2*.leasefs.CommitResponse.OmittedXattrsEntryR\romittedXattrs\x1a@\n" +
+	"\x12OmittedXattrsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x06\b\xa0\x01\x10\xa1\x01\"{\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
@@ -7225,7 +7257,7 @@ func file_hub_proto_rawDescGZIP() []byte {
 }
 
 var file_hub_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_hub_proto_goTypes = []any{
 	(HubError_Code)(0),             // 0: leasefs.HubError.Code
 	(Mutation_Mode)(0),             // 1: leasefs.Mutation.Mode
@@ -7302,22 +7334,23 @@ var file_hub_proto_goTypes = []any{
 	(*ReportUsageRequest)(nil),     // 72: leasefs.ReportUsageRequest
 	(*ReportUsageResponse)(nil),    // 73: leasefs.ReportUsageResponse
 	(*SubdirectoryList_Link)(nil),  // 74: leasefs.SubdirectoryList.Link
-	(*RegistryRequest)(nil),        // 75: leasefs.RegistryRequest
-	(*ConfirmArchiveRequest)(nil),  // 76: leasefs.ConfirmArchiveRequest
-	(*InspectRequest)(nil),         // 77: leasefs.InspectRequest
-	(*Key)(nil),                    // 78: leasefs.Key
-	(*ReferenceList)(nil),          // 79: leasefs.ReferenceList
-	(*FirmSettings)(nil),           // 80: leasefs.FirmSettings
-	(*RegistryResponse)(nil),       // 81: leasefs.RegistryResponse
-	(*ConfirmArchiveResponse)(nil), // 82: leasefs.ConfirmArchiveResponse
-	(*InspectResponse)(nil),        // 83: leasefs.InspectResponse
-	(*User)(nil),                   // 84: leasefs.User
-	(*Entry)(nil),                  // 85: leasefs.Entry
-	(*EncodedChunk)(nil),           // 86: leasefs.EncodedChunk
-	(*Content)(nil),                // 87: leasefs.Content
-	(*Inode)(nil),                  // 88: leasefs.Inode
-	(*Move)(nil),                   // 89: leasefs.Move
-	(*ListFilter)(nil),             // 90: leasefs.ListFilter
+	nil,                            // 75: leasefs.CommitResponse.OmittedXattrsEntry
+	(*RegistryRequest)(nil),        // 76: leasefs.RegistryRequest
+	(*ConfirmArchiveRequest)(nil),  // 77: leasefs.ConfirmArchiveRequest
+	(*InspectRequest)(nil),         // 78: leasefs.InspectRequest
+	(*Key)(nil),                    // 79: leasefs.Key
+	(*ReferenceList)(nil),          // 80: leasefs.ReferenceList
+	(*FirmSettings)(nil),           // 81: leasefs.FirmSettings
+	(*RegistryResponse)(nil),       // 82: leasefs.RegistryResponse
+	(*ConfirmArchiveResponse)(nil), // 83: leasefs.ConfirmArchiveResponse
+	(*InspectResponse)(nil),        // 84: leasefs.InspectResponse
+	(*User)(nil),                   // 85: leasefs.User
+	(*Entry)(nil),                  // 86: leasefs.Entry
+	(*EncodedChunk)(nil),           // 87: leasefs.EncodedChunk
+	(*Content)(nil),                // 88: leasefs.Content
+	(*Inode)(nil),                  // 89: leasefs.Inode
+	(*Move)(nil),                   // 90: leasefs.Move
+	(*ListFilter)(nil),             // 91: leasefs.ListFilter
 }
 var file_hub_proto_depIdxs = []int32{
 	7,   // 0: leasefs.HubRequest.describe:type_name -> leasefs.DescribeRequest
@@ -7338,14 +7371,14 @@ var file_hub_proto_depIdxs = []int32{
 	65,  // 15: leasefs.HubRequest.list_locks:type_name -> leasefs.ListLocksRequest
 	68,  // 16: leasefs.HubRequest.list_conflicts:type_name -> leasefs.ListConflictsRequest
 	71,  // 17: leasefs.HubRequest.resolve_conflict:type_name -> leasefs.ResolveConflictRequest
-	75,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
-	76,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
+	76,  // 18: leasefs.HubRequest.registry:type_name -> leasefs.RegistryRequest
+	77,  // 19: leasefs.HubRequest.confirm_archive:type_name -> leasefs.ConfirmArchiveRequest
 	12,  // 20: leasefs.HubRequest.reclaim:type_name -> leasefs.ReclaimRequest
 	72,  // 21: leasefs.HubRequest.report_usage:type_name -> leasefs.ReportUsageRequest
-	77,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
-	78,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
-	79,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
-	80,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
+	78,  // 22: leasefs.HubRequest.inspect:type_name -> leasefs.InspectRequest
+	79,  // 23: leasefs.HubRequest.read_references:type_name -> leasefs.Key
+	80,  // 24: leasefs.HubRequest.store_references:type_name -> leasefs.ReferenceList
+	81,  // 25: leasefs.HubRequest.store_settings:type_name -> leasefs.FirmSettings
 	35,  // 26: leasefs.HubRequest.decide_save:type_name -> leasefs.DecideSaveRequest
 	5,   // 27: leasefs.HubResponse.error:type_name -> leasefs.HubError
 	8,   // 28: leasefs.HubResponse.describe:type_name -> leasefs.DescribeResponse
@@ -7362,55 +7395,55 @@ var file_hub_proto_depIdxs = []int32{
 	64,  // 39: leasefs.HubResponse.history:type_name -> leasefs.HistoryResponse
 	66,  // 40: leasefs.HubResponse.list_locks:type_name -> leasefs.ListLocksResponse
 	69,  // 41: leasefs.HubResponse.list_conflicts:type_name -> leasefs.ListConflictsResponse
-	81,  // 42: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
-	82,  // 43: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
+	82,  // 42: leasefs.HubResponse.registry:type_name -> leasefs.RegistryResponse
+	83,  // 43: leasefs.HubResponse.confirm_archive:type_name -> leasefs.ConfirmArchiveResponse
 	14,  // 44: leasefs.HubResponse.reclaim:type_name -> leasefs.ReclaimResponse
 	73,  // 45: leasefs.HubResponse.report_usage:type_name -> leasefs.ReportUsageResponse
-	83,  // 46: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
-	79,  // 47: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
+	84,  // 46: leasefs.HubResponse.inspect:type_name -> leasefs.InspectResponse
+	80,  // 47: leasefs.HubResponse.references:type_name -> leasefs.ReferenceList
 	36,  // 48: leasefs.HubResponse.decide_save:type_name -> leasefs.DecideSaveResponse
 	0,   // 49: leasefs.HubError.code:type_name -> leasefs.HubError.Code
 	6,   // 50: leasefs.HubError.refusal:type_name -> leasefs.Refusal
-	84,  // 51: leasefs.Refusal.user:type_name -> leasefs.User
+	85,  // 51: leasefs.Refusal.user:type_name -> leasefs.User
 	15,  // 52: leasefs.OpenSessionResponse.revocations:type_name -> leasefs.LeaseRef
 	24,  // 53: leasefs.OpenSessionResponse.leases:type_name -> leasefs.Grant
 	10,  // 54: leasefs.OpenSessionResponse.clock:type_name -> leasefs.HubClock
 	13,  // 55: leasefs.ReclaimRequest.leases:type_name -> leasefs.ReclaimedLease
-	78,  // 56: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
+	79,  // 56: leasefs.ReclaimedLease.key:type_name -> leasefs.Key
 	24,  // 57: leasefs.ReclaimResponse.leases:type_name -> leasefs.Grant
-	78,  // 58: leasefs.LeaseRef.key:type_name -> leasefs.Key
+	79,  // 58: leasefs.LeaseRef.key:type_name -> leasefs.Key
 	17,  // 59: leasefs.HeartbeatRequest.shards:type_name -> leasefs.ShardHeartbeat
 	18,  // 60: leasefs.ShardHeartbeat.open_files:type_name -> leasefs.OpenFile
-	78,  // 61: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
-	78,  // 62: leasefs.OpenFile.key:type_name -> leasefs.Key
-	84,  // 63: leasefs.OpenFile.user:type_name -> leasefs.User
+	79,  // 61: leasefs.ShardHeartbeat.closed_files:type_name -> leasefs.Key
+	79,  // 62: leasefs.OpenFile.key:type_name -> leasefs.Key
+	85,  // 63: leasefs.OpenFile.user:type_name -> leasefs.User
 	20,  // 64: leasefs.HeartbeatResponse.shards:type_name -> leasefs.ShardRenewal
 	5,   // 65: leasefs.ShardRenewal.error:type_name -> leasefs.HubError
 	21,  // 66: leasefs.ShardRenewal.office_list:type_name -> leasefs.OfficeList
 	10,  // 67: leasefs.ShardRenewal.clock:type_name -> leasefs.HubClock
-	78,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
-	84,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
+	79,  // 68: leasefs.AcquireRequest.key:type_name -> leasefs.Key
+	85,  // 69: leasefs.AcquireRequest.user:type_name -> leasefs.User
 	22,  // 70: leasefs.AcquireRequest.then:type_name -> leasefs.AcquireRequest
 	24,  // 71: leasefs.AcquireResponse.grants:type_name -> leasefs.Grant
-	85,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
+	86,  // 72: leasefs.AcquireResponse.entries:type_name -> leasefs.Entry
 	23,  // 73: leasefs.AcquireResponse.then:type_name -> leasefs.AcquireResponse
-	86,  // 74: leasefs.AcquireResponse.chunks:type_name -> leasefs.EncodedChunk
-	78,  // 75: leasefs.Grant.key:type_name -> leasefs.Key
-	85,  // 76: leasefs.Grant.entry:type_name -> leasefs.Entry
+	87,  // 74: leasefs.AcquireResponse.chunks:type_name -> leasefs.EncodedChunk
+	79,  // 75: leasefs.Grant.key:type_name -> leasefs.Key
+	86,  // 76: leasefs.Grant.entry:type_name -> leasefs.Entry
 	26,  // 77: leasefs.ReleaseRequest.leases:type_name -> leasefs.LeaseRelease
-	78,  // 78: leasefs.LeaseRelease.key:type_name -> leasefs.Key
+	79,  // 78: leasefs.LeaseRelease.key:type_name -> leasefs.Key
 	27,  // 79: leasefs.LeaseRelease.after:type_name -> leasefs.CommitRef
-	78,  // 80: leasefs.CommitRef.key:type_name -> leasefs.Key
+	79,  // 80: leasefs.CommitRef.key:type_name -> leasefs.Key
 	15,  // 81: leasefs.WaitRecallsResponse.recalls:type_name -> leasefs.LeaseRef
 	30,  // 82: leasefs.WaitRecallsResponse.lock_notices:type_name -> leasefs.LockNotice
-	78,  // 83: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
+	79,  // 83: leasefs.WaitRecallsResponse.unedited_keys:type_name -> leasefs.Key
 	15,  // 84: leasefs.WaitRecallsResponse.idle_recalls:type_name -> leasefs.LeaseRef
-	85,  // 85: leasefs.WaitRecallsResponse.awaited_contents:type_name -> leasefs.Entry
+	86,  // 85: leasefs.WaitRecallsResponse.awaited_contents:type_name -> leasefs.Entry
 	15,  // 86: leasefs.LockNotice.lease:type_name -> leasefs.LeaseRef
 	15,  // 87: leasefs.AnswerRecallRequest.lease:type_name -> leasefs.LeaseRef
 	6,   // 88: leasefs.AnswerRecallRequest.refusal:type_name -> leasefs.Refusal
 	32,  // 89: leasefs.AnswerRecallRequest.progress:type_name -> leasefs.RecallProgress
-	87,  // 90: leasefs.RecallProgress.partial:type_name -> leasefs.Content
+	88,  // 90: leasefs.RecallProgress.partial:type_name -> leasefs.Content
 	43,  // 91: leasefs.CommitRequest.mutations:type_name -> leasefs.Mutation
 	42,  // 92: leasefs.CommitRequest.outcome:type_name -> leasefs.KnownOutcome
 	38,  // 93: leasefs.CommitRequest.file_sets:type_name -> leasefs.FileSet
@@ -7419,78 +7452,79 @@ var file_hub_proto_depIdxs = []int32{
 	34,  // 96: leasefs.CommitRequest.part:type_name -> leasefs.SavePart
 	15,  // 97: leasefs.SavePart.lease:type_name -> leasefs.LeaseRef
 	15,  // 98: leasefs.DecideSaveRequest.lease:type_name -> leasefs.LeaseRef
-	88,  // 99: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
+	89,  // 99: leasefs.CopyLimit.limit:type_name -> leasefs.Inode
 	41,  // 100: leasefs.FileSet.members:type_name -> leasefs.FileSetMember
-	85,  // 101: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
+	86,  // 101: leasefs.FileSet.document_directory:type_name -> leasefs.Entry
 	40,  // 102: leasefs.FileSet.tree:type_name -> leasefs.DocumentTree
 	39,  // 103: leasefs.FileSet.subdirectories:type_name -> leasefs.SubdirectoryList
 	74,  // 104: leasefs.SubdirectoryList.links:type_name -> leasefs.SubdirectoryList.Link
-	85,  // 105: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
-	84,  // 106: leasefs.DocumentTree.user:type_name -> leasefs.User
-	78,  // 107: leasefs.DocumentTree.root:type_name -> leasefs.Key
-	78,  // 108: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
-	78,  // 109: leasefs.Mutation.key:type_name -> leasefs.Key
-	88,  // 110: leasefs.Mutation.inode:type_name -> leasefs.Inode
-	84,  // 111: leasefs.Mutation.user:type_name -> leasefs.User
+	86,  // 105: leasefs.DocumentTree.ancestors:type_name -> leasefs.Entry
+	85,  // 106: leasefs.DocumentTree.user:type_name -> leasefs.User
+	79,  // 107: leasefs.DocumentTree.root:type_name -> leasefs.Key
+	79,  // 108: leasefs.KnownOutcome.copies:type_name -> leasefs.Key
+	79,  // 109: leasefs.Mutation.key:type_name -> leasefs.Key
+	89,  // 110: leasefs.Mutation.inode:type_name -> leasefs.Inode
+	85,  // 111: leasefs.Mutation.user:type_name -> leasefs.User
 	1,   // 112: leasefs.Mutation.mode:type_name -> leasefs.Mutation.Mode
 	47,  // 113: leasefs.Mutation.replaced:type_name -> leasefs.ReplacedVersion
 	46,  // 114: leasefs.Mutation.resolution:type_name -> leasefs.Resolution
-	78,  // 115: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
-	89,  // 116: leasefs.Mutation.moves:type_name -> leasefs.Move
+	79,  // 115: leasefs.Mutation.renamed_to:type_name -> leasefs.Key
+	90,  // 116: leasefs.Mutation.moves:type_name -> leasefs.Move
 	45,  // 117: leasefs.Mutation.path_limits:type_name -> leasefs.PathLimits
 	44,  // 118: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
-	88,  // 119: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
-	78,  // 120: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	78,  // 121: leasefs.SharedSet.key:type_name -> leasefs.Key
-	88,  // 122: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	85,  // 123: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	85,  // 124: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	50,  // 125: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	78,  // 126: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 127: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	85,  // 128: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	54,  // 129: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	85,  // 130: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	78,  // 131: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	85,  // 132: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	78,  // 133: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	78,  // 134: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	59,  // 135: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	78,  // 136: leasefs.ListPage.start:type_name -> leasefs.Key
-	85,  // 137: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 138: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	84,  // 139: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 140: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	38,  // 141: leasefs.RemoveDirectoryRequest.unlinked_set:type_name -> leasefs.FileSet
-	15,  // 142: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 143: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	84,  // 144: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 145: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	85,  // 146: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	78,  // 147: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	85,  // 148: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	78,  // 149: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	90,  // 150: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	67,  // 151: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	78,  // 152: leasefs.Lock.key:type_name -> leasefs.Key
-	84,  // 153: leasefs.Lock.user:type_name -> leasefs.User
-	84,  // 154: leasefs.Lock.waiters:type_name -> leasefs.User
-	32,  // 155: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	90,  // 156: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	70,  // 157: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	78,  // 158: leasefs.Conflict.original:type_name -> leasefs.Key
-	78,  // 159: leasefs.Conflict.copy:type_name -> leasefs.Key
-	84,  // 160: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 161: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	85,  // 162: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	85,  // 163: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	85,  // 164: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	87,  // 165: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	166, // [166:166] is the sub-list for method output_type
-	166, // [166:166] is the sub-list for method input_type
-	166, // [166:166] is the sub-list for extension type_name
-	166, // [166:166] is the sub-list for extension extendee
-	0,   // [0:166] is the sub-list for field type_name
+	89,  // 119: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
+	79,  // 120: leasefs.Mutation.document_root:type_name -> leasefs.Key
+	79,  // 121: leasefs.SharedSet.key:type_name -> leasefs.Key
+	89,  // 122: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	86,  // 123: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	86,  // 124: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	75,  // 125: leasefs.CommitResponse.omitted_xattrs:type_name -> leasefs.CommitResponse.OmittedXattrsEntry
+	50,  // 126: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	79,  // 127: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 128: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	86,  // 129: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	54,  // 130: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	86,  // 131: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	79,  // 132: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	86,  // 133: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	79,  // 134: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	79,  // 135: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	59,  // 136: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	79,  // 137: leasefs.ListPage.start:type_name -> leasefs.Key
+	86,  // 138: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 139: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	85,  // 140: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 141: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	38,  // 142: leasefs.RemoveDirectoryRequest.unlinked_set:type_name -> leasefs.FileSet
+	15,  // 143: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 144: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	85,  // 145: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 146: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	86,  // 147: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	79,  // 148: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	86,  // 149: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	79,  // 150: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	91,  // 151: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	67,  // 152: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	79,  // 153: leasefs.Lock.key:type_name -> leasefs.Key
+	85,  // 154: leasefs.Lock.user:type_name -> leasefs.User
+	85,  // 155: leasefs.Lock.waiters:type_name -> leasefs.User
+	32,  // 156: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	91,  // 157: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	70,  // 158: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	79,  // 159: leasefs.Conflict.original:type_name -> leasefs.Key
+	79,  // 160: leasefs.Conflict.copy:type_name -> leasefs.Key
+	85,  // 161: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 162: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	86,  // 163: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	86,  // 164: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	86,  // 165: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	88,  // 166: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	167, // [167:167] is the sub-list for method output_type
+	167, // [167:167] is the sub-list for method input_type
+	167, // [167:167] is the sub-list for extension type_name
+	167, // [167:167] is the sub-list for extension extendee
+	0,   // [0:167] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }
@@ -7544,7 +7578,7 @@ func file_hub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hub_proto_rawDesc), len(file_hub_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
