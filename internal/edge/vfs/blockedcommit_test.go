@@ -15,7 +15,7 @@ func TestAnyNumberOfNewNamesWaitsForAnUnreachableHolder(t *testing.T) {
 		f.leeds.as(1).mkdir("survey")
 		f.leeds.as(1).write("survey/north.jpg", "north")
 		f.world.Sleep(time.Second)
-		require.Len(t, f.perth.as(2).readTree("survey"), 1)
+		require.Len(t, f.perth.as(2).readTree("survey/"), 1)
 		f.leeds.IsCut, f.perth.IsCut = true, true
 		f.world.Sleep(10 * time.Second)
 		for index := range fileCount {
@@ -23,10 +23,10 @@ func TestAnyNumberOfNewNamesWaitsForAnUnreachableHolder(t *testing.T) {
 		}
 		f.perth.IsCut = false
 		f.world.Sleep(20 * time.Second)
-		require.Len(t, f.leeds.as(1).readTree("survey"), 1)
+		require.Len(t, f.leeds.as(1).readTree("survey/"), 1)
 		f.leeds.IsCut = false
 		f.waitUntilConverged()
 		require.Zero(t, len(f.ListConflicts()))
-		require.Len(t, f.leeds.as(1).readTree("survey"), fileCount+1)
+		require.Len(t, f.leeds.as(1).readTree("survey/"), fileCount+1)
 	})
 }
