@@ -89,8 +89,7 @@ func newDatagramFixture(t *testing.T, filter func(packet []byte, isShard bool) b
 	f.packets.filter = filter
 	f.packets.mutex.Unlock()
 	conn := f.dial(0, true)
-	f.Client = NewClient(Options{Connections: []Connection{lossyConnection{conn}}, Probe: f.dial(0, false), Datagrams: startDatagramClient(t)})
-	t.Cleanup(f.Close)
+	f.startClientWith(t, lossyConnection{conn})
 	require.NoError(t, f.PutPack(t.Context(), p.id, p.chunks, ordinaryPriority))
 	f.StartWarmUps()
 	require.Eventually(t, func() bool {

@@ -130,9 +130,15 @@ func (f *fixture) startClient(t testing.TB) {
 	for index := range ConnectionCount {
 		connections = append(connections, f.dial(index%testHubCount, true))
 	}
+	f.startClientWith(t, connections...)
+}
+
+// startClientWith gives a client on real time the timeouts of a filer whose control connection works, because a busy
+// machine can delay the hub's store for longer than stallTimeout.
+func (f *fixture) startClientWith(t testing.TB, connections ...Connection) {
 	options := Options{Connections: connections, Probe: f.dial(0, false)}
 	if f.listeners == nil {
-		options.Datagrams = startDatagramClient(t)
+		options.Datagrams, options.MeasureOutage = startDatagramClient(t), f.dial(0, false).MeasureOutage
 	}
 	f.Client = NewClient(options)
 	t.Cleanup(f.Close)
