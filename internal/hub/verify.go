@@ -58,7 +58,7 @@ func (n *Node) dispatchVerified(requester *api.Requester, request *api.HubReques
 
 func (n *Node) verifyAndDispatch(requester *api.Requester, request *api.HubRequest, contents []*api.Content) (*api.HubResponse, *api.HubError) {
 	// In generation 0 no pack has ever been collected, so only a filer's save is verified, against the loss of a pack. An import reuses no chunk.
-	if generation := requester.CollectionGeneration; generation > 0 || request.GetCommit() != nil && requester.Office != state.ImportOffice {
+	if generation := requester.CollectionGeneration; generation > 0 || requester.Office != state.ImportOffice {
 		if err := n.verifyContents(generation, request.GetCommit(), contents); err != nil {
 			n.config.Logger.Info("a manifest was not verified", "office", requester.Office, "code", err.Code, "cause", err.Message)
 			return nil, err

@@ -113,6 +113,7 @@ def main() -> int:
         subprocess.run(["go", "build", "-o", binary, "./cmd/leasefs"], cwd=PROJECT_DIRECTORY, check=True)
     os.environ["LEASEFS"] = str(binary.resolve())
     os.environ.setdefault("SMB_GUEST", str(PROJECT_DIRECTORY / ".tools" / "smb-guest"))
+    os.environ["PATH"] += f"{os.pathsep}{PROJECT_DIRECTORY / '.tools' / 'bin'}"
 
     def report_script(name: str) -> str:
         log_path, start = log_directory / f"{name.replace('/', '-')}.log", time.monotonic()

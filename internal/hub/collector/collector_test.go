@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/hub/blob"
 )
@@ -152,6 +153,8 @@ func TestRegistryRecordsAreKeptAndVerified(t *testing.T) {
 		}}})
 	}
 	saved, collected := f.uploadFile(), f.uploadFile()
+	absent := &api.Content{Size: 1, Chunks: []*api.ChunkRef{{Hash: saved.Chunks[0].Hash, Length: 1, PackId: identifier.Generate(rand.NewPCG(1, 0))}}}
+	require.Equal(t, api.HubError_UPLOAD_AGAIN, f.call(newUpdate(1, absent)).Error.GetCode(), "before the first collection")
 	require.True(t, f.mustCall(newUpdate(1, saved)).Registry.IsAccepted)
 	f.collectAll()
 	require.True(t, f.isReadable(saved))

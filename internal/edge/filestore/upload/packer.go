@@ -225,7 +225,7 @@ func (p *packer) send(sealed *pack) error {
 }
 
 func (p *packer) finish(sealed *pack, err error) {
-	defer close(sealed.progress.finished)
+	defer sealed.progress.markFinished(err)
 	var done []*submission
 	p.mutex.Lock()
 	for _, next := range sealed.chunks {

@@ -26,6 +26,7 @@ type packProgress struct {
 	sent, finished chan struct{}
 	sendOnce       sync.Once
 	sendTime       time.Time // valid once sent is closed
+	err            error     // valid once finished is closed
 }
 
 func newPackProgress(id string) *packProgress {
@@ -37,6 +38,11 @@ func (p *packProgress) markSent() {
 		p.sendTime = time.Now()
 		close(p.sent)
 	})
+}
+
+func (p *packProgress) markFinished(err error) {
+	p.err = err
+	close(p.finished)
 }
 
 // storeTime estimates how long the hub takes to store a pack that it has received.
@@ -66,7 +72,8 @@ func (s *storeTime) computeMedian() (median time.Duration, isKnown bool) {
 	return slices.Sorted(slices.Values(s.samples))[(len(s.samples)-1)/2], true
 }
 
-// reportSent follows submit, and blocks until it has called onSent, or that would save no time.
+// reportSent follows submit, and blocks until it has called onSent, or that would save no time. It reports nothing
+// if a pack has failed, because the hub takes each pack that is not named to be durable.
 func (u *upload) reportSent(root *api.Content, onSent content.SentFunc) {
 	if onSent == nil {
 		return
@@ -96,11 +103,13 @@ func (u *upload) reportSent(root *api.Content, onSent content.SentFunc) {
 	}
 	var packIDs []string
 	for _, next := range packs {
-		if !channel.IsClosed(next.finished) && !slices.Contains(packIDs, next.id) {
+		if isFinished := channel.IsClosed(next.finished); isFinished && next.err != nil {
+			return
+		} else if !isFinished && !slices.Contains(packIDs, next.id) {
 			packIDs = append(packIDs, next.id)
 		}
 	}
-	if len(packIDs) > 0 && len(packIDs) <= maxReportedPackCount && u.getError() == nil {
+	if len(packIDs) > 0 && len(packIDs) <= maxReportedPackCount {
 		onSent(root, packIDs)
 	}
 }
