@@ -100,10 +100,10 @@ func (e *edge) start() error {
 	}
 	e.packs = bulk.NewClient(bulkOptions)
 	e.undo.push(e.packs.Close)
-	partnerOptions := transport.DialOptions{Addresses: []string{e.config.PartnerAddress}, Peer: e.config.PartnerIdentity()}
-	directOptions := partnerOptions
-	directOptions.IsDirect = true
-	partner := transport.NewPartner(e.dial("pair", directOptions), e.dial("catch-up", partnerOptions), e.dial("segments", directOptions))
+	partner, err := e.dialPartner()
+	if err != nil {
+		return err
+	}
 
 	e.content, err = filestore.Open(filestore.Config{
 		Directory: directory, CacheSize: uint64(e.config.CacheSize), Packs: e.packs, Peer: partner, Records: store, Logger: e.logger,

@@ -26,8 +26,8 @@ const (
 	controllerWbinfo = "/usr/bin/wbinfo"
 )
 
-// A domain controller needs the standard ports and must be the name server.
-const isolateScript = `ip link set lo up; ip link add lan up type bridge; ip address add 192.0.2.1/24 dev lan
+// A domain controller needs the standard ports and must be the name server. /etc/hosts lacks the host name.
+const isolateScript = `hostname unlisted; ip link set lo up; ip link add lan up type bridge; ip address add 192.0.2.1/24 dev lan
 echo nameserver 192.0.2.1 > "$1/resolv.conf"; mount --bind "$1/resolv.conf" /etc/resolv.conf
 mkdir -p /run/samba; mount -t tmpfs tmpfs /run/samba
 exec "$2" -test.run '^TestDomainUsers$' -test.v`
@@ -122,7 +122,7 @@ func TestDomainUsers(t *testing.T) {
 	requireRoot(t)
 	if os.Getenv(insideVariable) == "" {
 		harness.AcquireSlot(t)
-		command := exec.Command("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec", isolateScript, "bash", t.TempDir(), os.Args[0])
+		command := exec.Command("unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child", "bash", "-ec", isolateScript, "bash", t.TempDir(), os.Args[0])
 		command.Env = append(os.Environ(), insideVariable+"=1")
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)

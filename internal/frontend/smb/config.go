@@ -189,19 +189,21 @@ func formatPasswordFile(users []User) []byte {
 	return text
 }
 
-// formatAccountFiles returns the files of /etc that Samba sees instead of the host's.
-func formatAccountFiles(config *Config) map[string]string {
+// formatEtcFiles returns the files of /etc that Samba sees instead of the host's. Samba resolves hostName for
+// each connection, which must not wait for a name server behind the link. Only a domain's controllers need one.
+func formatEtcFiles(config *Config, hostName string, hostsFile []byte) map[string]string {
 	accounts := "root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n"
 	for _, user := range config.listAccounts() {
 		accounts += fmt.Sprintf("%s:x:%d:%d::/:/bin/false\n", user.Name, user.UID, UserGID)
 	}
-	sources := "files"
+	accountSources, hostSources := "files", "files"
 	if config.Domain != nil {
-		sources += " winbind"
+		accountSources, hostSources = "files winbind", "files dns"
 	}
 	return map[string]string{
 		"passwd":        accounts,
 		"group":         fmt.Sprintf("root:x:0:\nnogroup:x:65534:\nleasefs-users:x:%d:\n", UserGID),
-		"nsswitch.conf": fmt.Sprintf("passwd: %s\ngroup: %[1]s\nhosts: files dns\n", sources),
+		"nsswitch.conf": fmt.Sprintf("passwd: %s\ngroup: %[1]s\nhosts: %s\n", accountSources, hostSources),
+		"hosts":         fmt.Sprintf("%s\n127.0.1.1 %s\n", hostsFile, hostName),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -166,10 +167,18 @@ func prepareMounts(config *Config, sections []section) error {
 			return err
 		}
 	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	hostsFile, err := os.ReadFile("/etc/hosts")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return errors.Join(
 		os.WriteFile(configPath, formatSambaConfig(config, sections), 0o644),
 		os.WriteFile(runPath+"/smbpasswd", formatPasswordFile(config.listAccounts()), 0o600),
-		replaceEtc(formatAccountFiles(config)))
+		replaceEtc(formatEtcFiles(config, hostName, hostsFile)))
 }
 
 // replaceEtc makes /etc a directory of files and of links to the rest of the host's. A bind mount on
