@@ -39,6 +39,10 @@ func (c *Committer) commitWithFileSets(prepared *preparedCommit) (response *api.
 
 // prepareFileSets may block. It is describeFileSets after a recall of the revoked names of group, and of the members of each branch.
 func (c *Committer) prepareFileSets(group *oplog.Group, mutations []*api.Mutation) ([]*api.FileSet, error) {
+	isMoved, err := c.preparer.contestMovedDirectories(group, mutations)
+	if err != nil {
+		return nil, err
+	}
 	c.branches.BranchBeforeCommit(group, mutations)
 	if err := c.preparer.recallNames(c.branches.ListRevokedNames(group), group, func() bool { return false }); err != nil {
 		return nil, err
@@ -55,7 +59,11 @@ func (c *Committer) prepareFileSets(group *oplog.Group, mutations []*api.Mutatio
 			return nil, err
 		}
 	}
-	return c.describeFileSets(group), nil
+	sets := c.describeFileSets(group)
+	for _, set := range sets {
+		set.IsDirectoryMoved = set.GetStem() != "" && isMoved[set.GetDirectoryId()]
+	}
+	return sets, nil
 }
 
 // describeFileSets returns the sets that the hub must check together with the mutations of group.

@@ -204,6 +204,10 @@ func (c *setChecker) isContested(set *fileSet) bool {
 		return set.Kept
 	}
 	return c.hasKey(c.formatBranchKey(set)) || (!c.group.salvaged || c.group.isReplay) && c.isLeasedElsewhere(set) || c.hasForeignSubdirectory(set) ||
+		set.IsDirectoryMoved && slices.ContainsFunc(set.names, func(name string) bool {
+			head := c.getName(set.getKey(name)).Head
+			return head.Inode != nil && getFirstPosition(head) <= set.FeedPosition
+		}) ||
 		slices.ContainsFunc(set.names, func(name string) bool {
 			return (set.mutations[name] == nil || c.passesOverJournal(set, name)) && !c.isAtBase(set, name) || c.hasLaterVersion(set, name)
 		})

@@ -73,3 +73,8 @@ func (m *mutation) newVersion(fence uint64) *api.Entry {
 		RenamedTo: m.RenamedTo, RemovedPermissions: m.RemovedPermissions,
 	}
 }
+
+// isMarkedContested reports whether the office knows of a change above the name of m that contests it.
+func (m *mutation) isMarkedContested() bool {
+	return m.FollowsRejectedRestriction || m.IsContestedDeletion
+}

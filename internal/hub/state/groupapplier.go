@@ -142,7 +142,7 @@ func (a *groupApplier) isAcceptable() bool {
 			head = a.change.getName(m.key).Head
 		}
 		isAuthorized := m.isAuthorized(head.Inode) || m.isFenceCurrent && m.displaces(head.Inode)
-		if isAuthorized && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId && !m.FollowsRejectedRestriction) {
+		if isAuthorized && (m.isCompanion || m.Mode == api.Mutation_NORMAL && m.BaseVersionId == head.VersionId && !m.isMarkedContested()) {
 			heads[m.key] = m.newVersion(m.Fence)
 		} else if !m.isCompanion {
 			return false

@@ -10,7 +10,7 @@ import (
 )
 
 // isUncontended reports whether the head is the base of first, the group's first mutation of a name, and no other lease session holds it.
-// A name with a file that was saved beneath a rejected restriction is always contended, and so is each name in a group with a shared set.
+// A name that the office has marked as contested is always contended, and so is each name in a group with a shared set.
 func (r *rejection) isUncontended(first *mutation) bool {
 	held, isHeld := lease.Find(r, first.key)
 	isFree := !isHeld || held.Holder == r.holder && (!r.group.salvaged || r.group.isReplay)
@@ -18,7 +18,7 @@ func (r *rejection) isUncontended(first *mutation) bool {
 		isFree = first.Fence != 0
 	}
 	return isFree && !r.hasLostSharedSet() && r.getName(first.key).Head.VersionId == first.BaseVersionId &&
-		!slices.ContainsFunc(r.group.mutations, func(m *mutation) bool { return m.key == first.key && m.FollowsRejectedRestriction })
+		!slices.ContainsFunc(r.group.mutations, func(m *mutation) bool { return m.key == first.key && m.isMarkedContested() })
 }
 
 // changesSharedSet reports whether the group changes a shared set for the first time, and so may only take effect whole.

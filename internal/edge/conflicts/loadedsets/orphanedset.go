@@ -156,6 +156,9 @@ func (t *Table) CheckEndedSets(op *call.Operation, key namespace.Key) error {
 	if index := slices.IndexFunc(t.endedWriters, isInSet); index >= 0 && t.sets.IsDependentMember(key) {
 		return &filesystem.BusyError{Refusal: &api.Refusal{User: t.endedWriters[index].User()}}
 	}
+	if err := t.checkMovedSet(op, key); err != nil {
+		return err
+	}
 	return t.checkOutdatedSet(op, key)
 }
 

@@ -12,7 +12,7 @@ import (
 	"leasefs/internal/edge/provenance"
 )
 
-// This file tells package provenance which clients were editing a document when they lost its lease or their handle.
+// This file tells package provenance which clients were editing a document when they lost its lease, its path or their handle.
 
 // NoteEditEnd precedes the release of a write handle from an edit session.
 func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
@@ -20,6 +20,9 @@ func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
 
 	if edited.State().IsAuxiliary() || file.Link() != nodes.LinkCurrent || file.Key() != edited.Key() {
 		return
+	}
+	if s.edits.MayHaveLeftPath(edited) {
+		defer s.NoteLostPath(edited, writer) // after EndBranch, which may reach the same record
 	}
 	shard := s.hub.GetShard(edited.Key().DirectoryID)
 	s.edits.UpdateLoss(edited)
@@ -33,6 +36,14 @@ func (s *Store) NoteEditEnd(edited *edits.Session, writer *opens.Handle) {
 		} else {
 			record.EndBranch(nodes.GetContentID(file.Inode()))
 		}
+	})
+}
+
+// NoteLostPath records a lost edit under the path by which writer has opened edited, whose directory has since been moved.
+// The client's next save by name goes to that path, whatever file is there.
+func (s *Store) NoteLostPath(edited *edits.Session, writer *opens.Handle) {
+	s.updateRecord(NewObservationKeys(writer.UID(), edited.Key(), edited.Path()), func(record provenance.Record) {
+		record.NoteBranch(uint64(writer.Client()), writer.IsRemote(), nodes.GetContentID(writer.Node().Inode()))
 	})
 }
 

@@ -103,6 +103,7 @@ func (d *Driver) NewRecord(session *edits.Session, user *api.User, inode *api.In
 	mutation := &api.Mutation{
 		Key: session.Key().Encode(), Fence: session.State().Fence, BaseVersionId: d.tree.GetView(session.Key()).VersionID, Inode: inode,
 		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.State().IsCompanion(), EpochPosition: session.EpochPosition(),
+		DirectoryPath: d.edits.GetDirectoryPath(session, inode == nil),
 	}
 	if !session.State().IsAuxiliary() && !namespace.IsDirectory(inode) {
 		mutation.SharedSet = d.participants.DescribeSet(session.Key())
@@ -127,7 +128,16 @@ func (d *Driver) NewSession(op *call.Operation, name *call.Name) *edits.Session 
 	if d.tree.IsOnBranch(name.Key) && !begun.State().IsAuxiliary() {
 		begun.BeginAsBranch(begun.Head())
 	}
-	if former := d.edits.FindSessionAtPath(op.UID, begun.Path()); former != nil && !begun.State().IsAuxiliary() && d.policy.IsSaveOfMovedDocument(op, name, former) {
+	former := d.edits.FindSessionAtPath(op.UID, begun.Path())
+	if former == nil || begun.State().IsAuxiliary() {
+		return begun
+	}
+	for _, writer := range former.Writers() {
+		if writer.UID() == op.UID && former.Key() != name.Key {
+			d.observed.NoteLostPath(former, writer)
+		}
+	}
+	if d.policy.IsSaveOfMovedDocument(op, name, former) {
 		// The directory of the user's document has been moved away, so this save is not for the file that has its path now.
 		begun.BeginAsBranch(former.Head())
 	}
