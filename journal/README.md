@@ -54,6 +54,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 
 - [Case-insensitive names under a case-sensitive kernel](case-insensitive-names.md)
 - [Renaming and removing a new directory in an outage](directories-in-an-outage.md)
+- [A directory that moves above expired leases](moved-directories.md)
 - [Two-phase transactions between shards](cross-shard-transactions.md)
 - [A history that follows the file](history-across-renames.md)
 - [Deciding access in one place](access.md) †
