@@ -2,8 +2,9 @@ package admin
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 	"time"
 )
 
@@ -17,6 +18,9 @@ var (
 
 // Actions are the kinds of changes.
 var Actions = []string{"create", "save", "rename", "delete", "permissions"}
+
+// ErrAmbiguousUser means that a name or a number identifies several users.
+var ErrAmbiguousUser = errors.New("several users match")
 
 // ActivityRequest selects the changes of a file, or those beneath a directory.
 type ActivityRequest struct {
@@ -45,6 +49,12 @@ type Activity struct {
 	Version     uint64    `json:"version"`
 }
 
+// formulaPattern matches the start of a formula in a cell, or after a character at which a spreadsheet may split a line. Quotes
+// do not prevent that, because one that splits at semicolons does not see them at the start of a cell.
+var formulaPattern = regexp.MustCompile(`(^|[;|\t\r\n])([ "]*[=+@-])`)
+
+func escapeFormulas(text string) string { return formulaPattern.ReplaceAllString(text, "$1'$2") }
+
 // WriteActivityCSV writes every page of a list. No cell can start a formula in a spreadsheet.
 func WriteActivityCSV(writer *csv.Writer, request ActivityRequest, readPage func(ActivityRequest) (ActivityResponse, error)) error {
 	rows := [][]string{{"commit_time", "user", "uid", "office", "action", "kind", "path", "destination", "version"}}
@@ -54,16 +64,13 @@ func WriteActivityCSV(writer *csv.Writer, request ActivityRequest, readPage func
 			return err
 		}
 		for _, change := range page.Changes {
-			name, destination := change.User.Name, change.Destination
-			if strings.IndexAny(name, "=+-@\t\r") == 0 {
-				name = "'" + name
-			}
+			destination := change.Destination
 			if destination != "" {
 				destination = "/" + destination
 			}
 			rows = append(rows, []string{
-				change.CommitTime.Format(time.RFC3339), name, fmt.Sprint(change.User.UID), change.User.Office,
-				change.Action, change.Kind, "/" + change.Path, destination, fmt.Sprint(change.Version),
+				change.CommitTime.Format(time.RFC3339), escapeFormulas(change.User.Name), fmt.Sprint(change.User.UID), change.User.Office,
+				change.Action, change.Kind, escapeFormulas("/" + change.Path), escapeFormulas(destination), fmt.Sprint(change.Version),
 			})
 		}
 		if err := writer.WriteAll(rows); err != nil || page.Next == "" {

@@ -5,7 +5,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
@@ -22,7 +21,7 @@ func (e *edge) startFirmSettings() (err error) {
 		domain = e.samba
 	}
 	e.firm, err = firm.Open(firm.Config{
-		Hub: e.hub, Path: filepath.Join(e.config.DataDirectory, settingsFileName), FindUID: e.findUID, FindUserName: e.findUserName,
+		Hub: e.hub, Path: filepath.Join(e.config.DataDirectory, settingsFileName), FindUIDs: e.findUIDs, FindUserName: e.findUserName,
 		LocalProfiles: e.config.Profiles, Companions: e.config.Companions, Domain: domain, Logger: e.logger,
 	})
 	if err != nil {
@@ -63,10 +62,11 @@ func serveSettingsQuery[Response any](p *process, method admin.Method[admin.Empt
 
 func serveSettingsChange[Request, Response any](p *process, method admin.Method[Request, Response], change func(Request) (Response, error)) {
 	method.Handle(p.admin, func(_ context.Context, caller admin.Caller, request Request) (response Response, err error) {
+		logEnd := admin.LogAction(p.logger.With("uid", caller.UID), method, request)
 		if err = caller.RequireAdministrator(); err == nil {
 			response, err = change(request)
 		}
-		p.logger.Info("administrative action", "method", method.Name(), "uid", caller.UID, "request", request, "error", err)
+		logEnd(err)
 		return response, err
 	})
 }
@@ -101,20 +101,16 @@ func (e *edge) removeQuota(client *filer.Client, request admin.QuotaRequest) (ad
 	return e.firm.RemoveQuota(request)
 }
 
-func (e *edge) findUID(name string) (uid uint32, isKnown bool) {
-	if e.config.SMB != nil {
-		for _, account := range e.config.SMB.Users {
-			if strings.EqualFold(account.Name, name) {
-				return account.UID, true
-			}
+func (e *edge) findUIDs(name string) (uids []uint32) {
+	if e.samba != nil {
+		uids = e.samba.FindUIDs(name)
+	}
+	if account, err := user.Lookup(name); err == nil {
+		if uid, err := strconv.ParseUint(account.Uid, 10, 32); err == nil && e.config.AdmitsUnixAccount(uint32(uid)) {
+			uids = append(uids, uint32(uid))
 		}
 	}
-	account, err := user.Lookup(name)
-	if err != nil {
-		return 0, false
-	}
-	number, err := strconv.ParseUint(account.Uid, 10, 32)
-	return uint32(number), err == nil
+	return uids
 }
 
 func (p *process) startBurstDetection(hubNode *hub.Node) {

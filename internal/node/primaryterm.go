@@ -73,6 +73,8 @@ func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error 
 	closeFileSystem := sync.OnceFunc(fileSystem.Close)
 	defer closeFileSystem()
 	fileSystem.SetQuotas(l.edge.firm.Settings())
+	l.edge.applyShares()
+	l.edge.tasks.Go(func() { l.edge.replicateSettings(ctx, primaryTerm) })
 
 	l.mountMutex.Lock()
 	defer l.mountMutex.Unlock()
@@ -90,7 +92,11 @@ func (l *primaryTermLoop) servePrimaryTerm(primaryTerm *pair.PrimaryTerm) error 
 // openFileSystem waits for the first contact with the hub. It returns neither result if ctx ends first.
 func (l *primaryTermLoop) openFileSystem(ctx context.Context, primaryTerm *pair.PrimaryTerm) (*vfs.FileSystem, error) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		fileSystem, err := vfs.New(l.edge.newFileSystemConfig(primaryTerm))
+		var fileSystem *vfs.FileSystem
+		err := l.edge.loadSettings(primaryTerm)
+		if err == nil {
+			fileSystem, err = vfs.New(l.edge.newFileSystemConfig(primaryTerm))
+		}
 		if !errors.Is(err, filesystem.ErrUnavailable) {
 			return fileSystem, err
 		}

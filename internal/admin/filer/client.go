@@ -11,6 +11,7 @@ package filer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,6 +81,9 @@ func (c *Client) Restore(request admin.RestoreRequest) (admin.RestoreResponse, e
 
 // Revert implements admin.Revert.
 func (c *Client) Revert(request admin.RevertRequest) (admin.RevertResponse, error) {
+	if _, err := c.findUser(request.User); errors.Is(err, admin.ErrAmbiguousUser) {
+		return admin.RevertResponse{}, err
+	}
 	return revert.Run(c.view, c.history, c.findUser, request)
 }
 

@@ -20,7 +20,11 @@ const (
 	maxAccountNameBytes = 64
 )
 
-var accountNamePattern = regexp.MustCompile(`^[\pL\pN_]( ?[\pL\pN_.-])*$`)
+var (
+	accountNamePattern = regexp.MustCompile(`^[\pL\pN_]( ?[\pL\pN_.-])*$`)
+	// domainNamePattern excludes only what Active Directory does in a sAMAccountName.
+	domainNamePattern = regexp.MustCompile(`^[^\pC"/\\\[\]:;|=,+*?<>]{1,256}$`)
+)
 
 // Domain is the directory service.
 type Domain interface {
@@ -41,8 +45,10 @@ func findAccount(settings *api.FirmSettings, name string) (index int) {
 	return slices.IndexFunc(settings.Accounts, func(account *api.ConsoleAccount) bool { return strings.EqualFold(account.Name, name) })
 }
 
-func checkAccountName(name string) error {
-	if len(name) > maxAccountNameBytes || !accountNamePattern.MatchString(name) {
+func checkAccountName(name string, isDomain bool) error {
+	if isDomain && !domainNamePattern.MatchString(name) {
+		return fmt.Errorf("%q is no valid name of a domain's user or group; give it without the domain", name)
+	} else if !isDomain && (len(name) > maxAccountNameBytes || !accountNamePattern.MatchString(name)) {
 		return fmt.Errorf("account name %q is invalid: expected 1 to %d bytes of letters, digits, '_', '.', '-' and single inner spaces, without a domain", name, maxAccountNameBytes)
 	}
 	return nil
@@ -50,7 +56,7 @@ func checkAccountName(name string) error {
 
 // AddAccount implements admin.AddAccount.
 func (s *Service) AddAccount(request admin.AccountRequest) (change admin.AccountChange, err error) {
-	if err := cmp.Or(checkAccountName(request.Name), request.Role.Validate()); err != nil {
+	if err := cmp.Or(checkAccountName(request.Name, request.IsDomain), request.Role.Validate()); err != nil {
 		return change, err
 	}
 	change.Account = request.Account
@@ -122,7 +128,7 @@ func (s *Service) LogIn(name, password string) (login admin.Login, err error) {
 		return login, nil
 	}
 	name = name[strings.IndexByte(name, '\\')+1:]
-	if s.config.Domain == nil || password == "" || checkAccountName(name) != nil || !slices.ContainsFunc(settings.Accounts, (*api.ConsoleAccount).GetIsDomain) {
+	if s.config.Domain == nil || password == "" || checkAccountName(name, true) != nil || !slices.ContainsFunc(settings.Accounts, (*api.ConsoleAccount).GetIsDomain) {
 		return login, nil //nolint:nilerr // no account has that name
 	}
 	login.Name, login.IsDomain = name, true

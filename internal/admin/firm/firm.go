@@ -19,6 +19,7 @@ import (
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/profile"
+	"leasefs/internal/hub/state"
 	"leasefs/internal/net/pki"
 	"leasefs/internal/net/wire"
 )
@@ -34,9 +35,9 @@ const (
 type Config struct {
 	Hub  control.Caller
 	Path string // of the local copy
-	// FindUID knows the users that this machine's configuration and accounts name.
-	FindUID      func(name string) (uid uint32, isKnown bool)
-	FindUserName func(uid uint32) string
+	// FindUIDs returns the UID of each account of that name: a local SMB user's, a Unix account's and a domain user's.
+	FindUIDs     func(name string) []uint32
+	FindUserName func(uid uint32) string // returns the UID in decimal if it has no name
 	// LocalProfiles and Companions, which may be nil, come from this filer's configuration.
 	LocalProfiles []*profile.Profile
 	Companions    *namepattern.Override
@@ -53,6 +54,7 @@ type Service struct {
 	settings     atomic.Pointer[api.FirmSettings]
 	patterns     *namepattern.Patterns
 	refreshMutex sync.Mutex                 // keeps an earlier response from replacing a later one
+	replaceMutex sync.Mutex                 // held while the settings are replaced, and never during a call of the hub
 	sharesMutex  sync.Mutex                 // held during ApplyShares
 	answers      map[string]*api.SessionEnd // by ID: those that the hub may not have stored yet
 }
@@ -92,13 +94,42 @@ func (s *Service) Refresh() error {
 	if response.GetSettings() == nil {
 		return err
 	}
-	s.applyProfiles(response.Settings)
-	s.settings.Store(response.Settings)
-	return pki.WritePrivateFile(s.config.Path, wire.MustMarshal(response.Settings))
+	s.replaceMutex.Lock()
+	defer s.replaceMutex.Unlock()
+	return s.replaceLocked(response.Settings)
 }
 
-// updateSettings stores the result of update until update finds nothing to change.
+// AdoptIfNewer puts the settings that the partner has received in force, unless this filer has later ones.
+func (s *Service) AdoptIfNewer(settings *api.FirmSettings) error {
+	s.replaceMutex.Lock()
+	defer s.replaceMutex.Unlock()
+	if settings.Revision <= s.Settings().Revision {
+		return nil
+	}
+	return s.replaceLocked(settings)
+}
+
+func (s *Service) replaceLocked(settings *api.FirmSettings) error {
+	s.applyProfiles(settings)
+	s.settings.Store(settings)
+	return pki.WritePrivateFile(s.config.Path, wire.MustMarshal(settings))
+}
+
+// updateSettings is storeSettings for a change that must outlast the hub. It succeeds only once the result is archived,
+// also if an earlier command has made the change.
 func (s *Service) updateSettings(update func(*api.FirmSettings) (hasChanged bool, err error)) error {
+	if err := s.storeSettings(update); err != nil {
+		return err
+	}
+	confirmation := &api.HubRequest_ConfirmArchive{ConfirmArchive: &api.ConfirmArchiveRequest{Shard: state.SettingsShard}}
+	if _, err := control.Call(s.config.Hub, &api.HubRequest{Body: confirmation}, hubTimeout); err != nil {
+		return fmt.Errorf("the change is in force, but a rebuilt hub would lack it; repeat the command when the object store works: %w", err)
+	}
+	return nil
+}
+
+// storeSettings stores the result of update until update finds nothing to change.
+func (s *Service) storeSettings(update func(*api.FirmSettings) (hasChanged bool, err error)) error {
 	var storeErr error
 	for range maxAttempts {
 		if err := s.Refresh(); err != nil {

@@ -39,7 +39,7 @@ func (s *Service) RequestSessionEnd(lock admin.Lock, requesterOffice string) (ad
 	if request.OpenTime = request.Time; lock.OpenTime.After(time.Now()) { // the holder's clock is ahead
 		request.OpenTime = lock.OpenTime.UnixNano()
 	}
-	if err := s.updateSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) {
+	if err := s.storeSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) {
 		if findSessionEnd(settings, request.Id) >= 0 {
 			return false, nil
 		} else if settings.SessionEnds = append(slices.DeleteFunc(settings.SessionEnds, isExpired), request); len(settings.SessionEnds) > maxSessionEndCount {
@@ -59,7 +59,7 @@ func (s *Service) RequestSessionEnd(lock admin.Lock, requesterOffice string) (ad
 		time.Sleep(sessionEndPollInterval)
 		_ = s.Refresh() // a failure ends in the timeout
 	}
-	_ = s.updateSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) { // otherwise the request expires
+	_ = s.storeSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) { // otherwise the request expires
 		index := noteAnswer(settings)
 		if index >= 0 {
 			settings.SessionEnds = slices.Delete(settings.SessionEnds, index, index+1)
@@ -96,7 +96,7 @@ func (s *Service) AnswerSessionEnds(office string, endSession func(*api.SessionE
 	if s.answers = answers; len(answers) == 0 {
 		return
 	}
-	_ = s.updateSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) { // the next call stores them again
+	_ = s.storeSettings(func(settings *api.FirmSettings) (hasChanged bool, err error) { // the next call stores them again
 		for index, request := range settings.SessionEnds {
 			if answer := answers[request.Id]; answer != nil && !request.IsAnswered {
 				settings.SessionEnds[index], hasChanged = answer, true

@@ -1,8 +1,10 @@
 package firm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,40 +15,70 @@ import (
 	"leasefs/internal/core/access"
 )
 
-// userSearchPeriod is how far back the activity log identifies a user who has no local account.
-const userSearchPeriod = 24 * time.Hour
+// The activity log identifies the users who have no account on this filer, by their latest rows within the period.
+const (
+	userSearchPeriod   = 24 * time.Hour
+	userSearchRowCount = 256
+)
 
 // IsBlocked reports whether uid may change nothing. It does not block.
 func (s *Service) IsBlocked(uid uint32) bool {
 	return slices.ContainsFunc(s.settings.Load().BlockedUsers, func(user *api.BlockedUser) bool { return user.Uid == uid })
 }
 
-// FindUser returns the user whose name or UID is text.
+// FindUser returns the one user whose name or UID is text, among the accounts, the blocked users and the recent changes.
+// It returns admin.ErrAmbiguousUser if there are several.
 func (s *Service) FindUser(text string) (admin.User, error) {
-	if uid, err := strconv.ParseUint(text, 10, 32); err == nil {
-		return admin.User{Name: s.config.FindUserName(uint32(uid)), UID: uint32(uid)}, nil
-	}
-	if uid, isKnown := s.config.FindUID(text); isKnown {
-		return admin.User{Name: s.config.FindUserName(uid), UID: uid}, nil
+	namesByUID := map[uint32]string{}
+	for _, uid := range s.config.FindUIDs(text) {
+		namesByUID[uid] = s.config.FindUserName(uid)
 	}
 	for _, user := range s.settings.Load().BlockedUsers {
-		if strings.EqualFold(user.Name, text) {
-			return admin.User{Name: user.Name, UID: user.Uid}, nil
+		if strings.EqualFold(user.Name, text) || fmt.Sprint(user.Uid) == text {
+			namesByUID[user.Uid] = user.Name
 		}
 	}
-	for after := []byte{}; after != nil && text != ""; {
+	authors, err := s.listRecentAuthors(text)
+	if err != nil {
+		return admin.User{}, err
+	}
+	for _, author := range authors {
+		namesByUID[author.GetUid()] = cmp.Or(namesByUID[author.GetUid()], author.GetName())
+	}
+	// A number is a UID if it is no name, or if an account has it too.
+	if number, err := strconv.ParseUint(text, 10, 32); err == nil {
+		if uid, name := uint32(number), s.config.FindUserName(uint32(number)); len(namesByUID) == 0 || name != fmt.Sprint(uid) {
+			namesByUID[uid] = name
+		}
+	}
+	var descriptions []string
+	for _, uid := range slices.Sorted(maps.Keys(namesByUID)) {
+		if len(namesByUID) == 1 {
+			return admin.User{Name: namesByUID[uid], UID: uid}, nil
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%q with UID %d", namesByUID[uid], uid))
+	}
+	if descriptions != nil {
+		return admin.User{}, fmt.Errorf("%w %q: %s; give the UID or the name that is unique", admin.ErrAmbiguousUser, text, strings.Join(descriptions, ", "))
+	}
+	return admin.User{}, fmt.Errorf("user %q has no account and has changed nothing in the last day; check the name, or give the UID", text)
+}
+
+// listRecentAuthors returns the users of the latest changes by somebody whose name or UID is text.
+func (s *Service) listRecentAuthors(text string) (authors []*api.User, err error) {
+	for after := []byte{}; after != nil && text != "" && len(authors) < userSearchRowCount; {
 		response, err := s.inspectHub(&api.InspectRequest{Body: &api.InspectRequest_Activity{Activity: &api.ActivityRequest{
-			After: after, StartTime: time.Now().Add(-userSearchPeriod).UnixNano(), User: text, Limit: 1,
+			After: after, StartTime: time.Now().Add(-userSearchPeriod).UnixNano(), User: text, Limit: userSearchRowCount,
 		}}})
 		if err != nil {
-			return admin.User{}, err
+			return nil, err
 		}
-		if rows := response.GetActivity().GetRows(); len(rows) > 0 {
-			return admin.User{Name: rows[0].User.GetName(), UID: rows[0].User.GetUid()}, nil
+		for _, row := range response.GetActivity().GetRows() {
+			authors = append(authors, row.User)
 		}
 		after = response.GetActivity().GetNext()
 	}
-	return admin.User{}, fmt.Errorf("user %q has no account on this filer and has changed nothing in the last day; check the name, or give the UID", text)
+	return authors, nil
 }
 
 // BlockUser implements admin.BlockUser.

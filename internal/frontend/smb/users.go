@@ -73,6 +73,29 @@ func (s *Server) ListUserGroups(uid uint32) (gids []uint32) {
 	return gids
 }
 
+// FindUIDs returns the UIDs of the local user and of the domain user of that name. It may wait for winbind.
+func (s *Server) FindUIDs(name string) (uids []uint32) {
+	for _, user := range s.config.Users {
+		if strings.EqualFold(user.Name, name) {
+			uids = append(uids, user.UID)
+		}
+	}
+	current, err := s.getDomainMember()
+	if err != nil {
+		return uids
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), userGroupsTimeout)
+	defer cancel()
+	// wbinfo fails alike for an unknown name and an absent controller.
+	account, _ := current.sandbox.runCommand(exec.CommandContext(ctx, "wbinfo", "--user-info="+s.config.Domain.Workgroup+`\`+name))
+	if fields := strings.Split(string(account), ":"); len(fields) > 2 {
+		if uid, err := strconv.ParseUint(fields[2], 10, 32); err == nil {
+			uids = append(uids, uint32(uid))
+		}
+	}
+	return uids
+}
+
 // FindUserName returns the name of a local or domain user, or "" if uid is neither.
 // The first call for a domain user waits for winbind, which has the name from the user's logon.
 func (s *Server) FindUserName(uid uint32) string {
@@ -89,6 +112,7 @@ func (s *Server) FindUserName(uid uint32) string {
 	account, err := current.sandbox.runCommand(exec.CommandContext(ctx, "wbinfo", "--uid-info", strconv.FormatUint(uint64(uid), 10)))
 	if err != nil {
 		s.config.Logger.Warn("domain user has no name", "uid", uid, "error", err)
+		return ""
 	}
 	name, _, _ = strings.Cut(string(account), ":")
 	name = name[strings.LastIndexByte(name, '\\')+1:]
