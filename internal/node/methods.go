@@ -52,8 +52,9 @@ func handleChange[Request, Response any](e *edge, method admin.Method[Request, R
 		if e.firm.IsBlocked(client.Caller().UID) {
 			return response, fmt.Errorf("permission denied: an administrator has blocked uid %d", client.Caller().UID)
 		}
+		logEnd := admin.LogAction(e.logger.With("uid", client.Caller().UID), method, request)
 		response, err = handle(client, request)
-		e.logger.Info("administrative action", "method", method.Name(), "uid", client.Caller().UID, "request", request, "error", err)
+		logEnd(err)
 		time.Sleep(2 * filesystem.CacheLifetime) // the change bypassed the kernel, whose cache must lapse
 		return response, err
 	})

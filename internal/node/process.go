@@ -307,6 +307,14 @@ func (p *process) serveStatus(describe func(*admin.Status)) {
 		describe(&status)
 		return status
 	}
-	admin.GetStatus.Handle(p.admin, func(context.Context, admin.Caller, admin.Empty) (admin.Status, error) { return getStatus(), nil })
+	admin.GetStatus.Handle(p.admin, func(_ context.Context, caller admin.Caller, _ admin.Empty) (admin.Status, error) {
+		status := getStatus()
+		if status.Edge != nil && !caller.IsAdministrator() {
+			for index, save := range status.Edge.Quarantined { // its path and cause may name a private file
+				status.Edge.Quarantined[index] = admin.QuarantinedSave{SaveTime: save.SaveTime, Cause: "only root sees the path and the cause"}
+			}
+		}
+		return status, nil
+	})
 	p.metrics.ExportStatus(getStatus)
 }

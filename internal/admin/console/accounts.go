@@ -22,8 +22,9 @@ func (c *console) changeAccount(writer http.ResponseWriter, request *http.Reques
 		if form.Has("remove") {
 			method, perform = admin.RemoveAccount, c.Settings.RemoveAccount
 		}
+		logEnd := admin.LogAction(c.getLogger(request), method, selection)
 		change, err := perform(selection)
-		logAction(c, request, method, selection, err)
+		logEnd(err)
 		return change.String(), err
 	})
 }

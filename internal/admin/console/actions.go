@@ -78,16 +78,12 @@ func (c *console) runAction(writer http.ResponseWriter, request *http.Request, d
 	http.Redirect(writer, request, setParameters(destination, "outcome", outcomeID), http.StatusSeeOther)
 }
 
-// logAction records a change in the audit log.
-func logAction[Request, Response any](c *console, httpRequest *http.Request, method admin.Method[Request, Response], request Request, err error) {
-	c.getLogger(httpRequest).Info("administrative action", "method", method.Name(), "request", request, "error", err)
-}
-
 func (c *console) endSession(writer http.ResponseWriter, request *http.Request) {
 	c.runAction(writer, request, "/locks", func(ctx context.Context) (string, error) {
 		selection := admin.EndSessionRequest{Path: parsePath(request.PostForm), Office: request.PostFormValue("office")}
+		logEnd := admin.LogAction(c.getLogger(request), admin.EndSession, selection)
 		lock, err := callFiler(ctx, c, c.Settings.EndSession, selection)
-		logAction(c, request, admin.EndSession, selection, err)
+		logEnd(err)
 		return lock.DescribeEnd(), err
 	})
 }
@@ -95,8 +91,9 @@ func (c *console) endSession(writer http.ResponseWriter, request *http.Request) 
 func (c *console) resolveConflict(writer http.ResponseWriter, request *http.Request) {
 	c.runAction(writer, request, "/conflicts", func(ctx context.Context) (string, error) {
 		resolution := admin.ResolveRequest{Path: parsePath(request.PostForm), Keep: request.PostFormValue("keep"), Revision: request.PostFormValue("revision")}
+		logEnd := admin.LogAction(c.getLogger(request), admin.ResolveConflict, resolution)
 		response, err := callFiler(ctx, c, (*filer.Client).ResolveConflict, resolution)
-		logAction(c, request, admin.ResolveConflict, resolution, err)
+		logEnd(err)
 		return strings.Join(response.DescribeOutcome(resolution.Keep), "\n"), err
 	})
 }
@@ -108,8 +105,9 @@ func (c *console) restorePath(writer http.ResponseWriter, request *http.Request)
 		if err != nil {
 			return "", err
 		}
+		logEnd := admin.LogAction(c.getLogger(request), admin.Restore, restoration)
 		response, err := callFiler(ctx, c, (*filer.Client).Restore, restoration)
-		logAction(c, request, admin.Restore, restoration, err)
+		logEnd(err)
 		switch {
 		case response.FailedCount > 0:
 			lines := []string{response.DescribeCounts()}

@@ -68,8 +68,9 @@ func (c *console) revertChanges(writer http.ResponseWriter, request *http.Reques
 			return "", err
 		}
 		reversion := admin.RevertRequest{Path: selection.Path, User: selection.User, Since: selection.Since, IsDryRun: request.PostForm.Has("dry_run")}
+		logEnd := admin.LogAction(c.getLogger(request), admin.Revert, reversion)
 		response, err := callFiler(ctx, c, (*filer.Client).Revert, reversion)
-		logAction(c, request, admin.Revert, reversion, err)
+		logEnd(err)
 		text := strings.Join(response.DescribeOutcome(), "\n")
 		if response.FailedCount > 0 {
 			return "", errors.New(text)
@@ -85,8 +86,9 @@ func (c *console) showUsers(writer http.ResponseWriter, request *http.Request) {
 func (c *console) blockUser(writer http.ResponseWriter, request *http.Request) {
 	c.runAction(writer, request, "/users", func(context.Context) (string, error) {
 		change := admin.BlockRequest{User: strings.TrimSpace(request.PostFormValue("user")), IsBlocked: !request.PostForm.Has("unblock")}
+		logEnd := admin.LogAction(c.getLogger(request), admin.BlockUser, change)
 		response, err := c.Settings.BlockUser(change)
-		logAction(c, request, admin.BlockUser, change, err)
+		logEnd(err)
 		return response.String(), err
 	})
 }

@@ -75,8 +75,9 @@ func (c *console) changeBandwidthLimit(writer http.ResponseWriter, request *http
 		if request.PostForm.Has("remove") {
 			method, perform = admin.RemoveBandwidthLimit, c.Settings.RemoveBandwidthLimit
 		}
+		logEnd := admin.LogAction(c.getLogger(request), method, limit)
 		change, err := perform(limit)
-		logAction(c, request, method, limit, err)
+		logEnd(err)
 		return change.String(), err
 	})
 }

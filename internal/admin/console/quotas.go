@@ -19,8 +19,9 @@ func (c *console) changeQuota(writer http.ResponseWriter, request *http.Request)
 		if request.PostForm.Has("remove") {
 			method, perform = admin.RemoveQuota, c.Settings.RemoveQuota
 		}
+		logEnd := admin.LogAction(c.getLogger(request), method, selection)
 		change, err := callFiler(ctx, c, perform, selection)
-		logAction(c, request, method, selection, err)
+		logEnd(err)
 		return change.String(), err
 	})
 }

@@ -23,8 +23,9 @@ func (c *console) changeShare(writer http.ResponseWriter, request *http.Request)
 		if form.Has("remove") {
 			method, perform = admin.RemoveShare, c.Settings.RemoveShare
 		}
+		logEnd := admin.LogAction(c.getLogger(request), method, selection)
 		change, err := callFiler(ctx, c, perform, selection)
-		logAction(c, request, method, selection, err)
+		logEnd(err)
 		return change.String(), err
 	})
 }

@@ -17,11 +17,13 @@ func (c *console) changeSnapshot(writer http.ResponseWriter, request *http.Reque
 		selection := admin.SnapshotRequest{Path: parsePath(request.PostForm), Name: strings.TrimSpace(request.PostFormValue("name"))}
 		var change admin.SnapshotChange
 		if request.PostForm.Has("delete") {
+			logEnd := admin.LogAction(c.getLogger(request), admin.DeleteSnapshot, selection)
 			change, err = c.Settings.DeleteSnapshot(selection)
-			logAction(c, request, admin.DeleteSnapshot, selection, err)
+			logEnd(err)
 		} else {
+			logEnd := admin.LogAction(c.getLogger(request), admin.CreateSnapshot, selection)
 			change, err = callFiler(ctx, c, c.Settings.CreateSnapshot, selection)
-			logAction(c, request, admin.CreateSnapshot, selection, err)
+			logEnd(err)
 		}
 		return change.String(), err
 	})
