@@ -10,7 +10,7 @@ import (
 	"leasefs/internal/core/namespace"
 )
 
-// Samba 4.22 removes the named streams of an overwritten or deleted file from the file with that name in the root.
+// Samba 4.22 removes the named streams of an overwritten or deleted file from the file with that name in the share's directory.
 // See smbd/streamremoval.go.
 
 // removeOverwrittenStreams precedes Samba's listing of extended attributes. In an overwrite, it leaves Samba no stream to remove.
@@ -39,9 +39,13 @@ func (a *adapter) findStreamOwner(origin request, name string) filesystem.NodeID
 	}
 	owner, ownerErr := a.fileSystem.GetAttributes(node)
 	addressed, err := a.fileSystem.GetAttributes(origin.node)
-	if ownerErr != nil || err != nil || addressed.Parent != filesystem.RootNode ||
-		namespace.FoldName(addressed.Inode.GetName()) != namespace.FoldName(owner.Inode.GetName()) {
+	if ownerErr != nil || err != nil || namespace.FoldName(addressed.Inode.GetName()) != namespace.FoldName(owner.Inode.GetName()) {
 		return origin.node
 	}
-	return node
+	for ancestor := owner; err == nil && ancestor.Parent != 0; ancestor, err = a.fileSystem.GetAttributes(ancestor.Parent) {
+		if ancestor.Parent == addressed.Parent { // any directory above the file may be a share's
+			return node
+		}
+	}
+	return origin.node
 }
