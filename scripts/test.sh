@@ -18,41 +18,55 @@ fi
 export PATH="$PWD/.tools/bin:$PATH:/usr/sbin:/sbin"
 scripts/install-test-tools.sh
 
-set -x
-go vet ./...
-golangci-lint run
-shellcheck .ci/run scripts/*.sh test/harness/guest/init.sh
-flake8 --config test/regression/.flake8 test/regression
+# -trimpath lets other checkouts and the builds of earlier releases reuse the build cache. The linter includes vet.
+GOFLAGS="$(go env GOFLAGS) -trimpath -ldflags=-w -vet=off"
+export GOFLAGS
+failed_commands=()
+
+# A failure does not hide the later ones.
+run_stage() {
+  local start_seconds=$SECONDS
+  echo "+ $*"
+  "$@" || failed_commands+=("$*")
+  echo "$((SECONDS - start_seconds)) s: $*"
+}
+
+report_failures() {
+  ((${#failed_commands[@]} > 0)) || exit 0
+  printf 'Failed: %s\n' "${failed_commands[@]}" >&2
+  exit 1
+}
+
+run_stage golangci-lint run
+run_stage shellcheck .ci/run scripts/*.sh test/harness/guest/init.sh
+run_stage flake8 --config test/regression/.flake8 test/regression
 if [[ ${1:-} == --fast ]]; then
-  go test ./...
+  run_stage go test ./...
   mapfile -t changed_scripts < <(
     { git diff --name-only --diff-filter=d HEAD && git ls-files --others --exclude-standard; } |
       sed -n '\|/harness/|d; s|^test/regression/\(.*/.*\)\.py$|\1|p'
   )
   if ((EUID == 0 && ${#changed_scripts[@]} > 0)); then
-    test/regression/run.py "${changed_scripts[@]}"
+    run_stage test/regression/run.py "${changed_scripts[@]}"
   fi
-  exit
+  report_failures
 fi
 # These simulate sets of thousands of files on one thread. With the race detector they take 10 minutes and 20 GB.
 large_set_tests='TestCopyOfAGeodatabaseSkipsNoFile|TestIncompleteCopyOfASet'
-go test -race -count=1 -timeout 90m -skip "$large_set_tests" "$@" ./...
+run_stage go test -race -count=1 -timeout 90m -skip "$large_set_tests" "$@" ./...
 if (($# == 0)); then
-  go test -count=1 -run "$large_set_tests" ./internal/edge/vfs
+  run_stage go test -count=1 -run "$large_set_tests" ./internal/edge/vfs
 fi
 if ((EUID == 0)); then
-  (
-    PATH="$PWD/.tools/debian13/bin:$PATH"
-    smbd --version | grep '^Version 4\.22\.'
-    go test -race -count=1 -timeout 30m -skip TestLibreOffice "$@" ./internal/frontend/smb ./test/smb
-    if (($# == 0)); then
-      # These depend on which checks Samba makes itself.
-      test/regression/run.py right_to_delete replaces_protected_file smb_delet replacement_has_its_own smb_query \
-        smb_directory_deletion random_smb_changes directory_handle_blocks \
-        smb_rmdir follows_present_symlink restored_deleted_file restore_skips_only smb_acl_change continued_break
-    fi
-  )
+  debian13_path="PATH=$PWD/.tools/debian13/bin:$PATH"
+  run_stage grep '^Version 4\.22\.' <(env "$debian13_path" smbd --version)
+  run_stage env "$debian13_path" go test -race -count=1 -timeout 30m -skip TestLibreOffice "$@" ./internal/frontend/smb ./test/smb
   if (($# == 0)); then
-    test/regression/run.py
+    # These depend on which checks Samba makes itself.
+    run_stage env "$debian13_path" test/regression/run.py right_to_delete replaces_protected_file smb_delet replacement_has_its_own smb_query \
+      smb_directory_deletion random_smb_changes directory_handle_blocks \
+      smb_rmdir follows_present_symlink restored_deleted_file restore_skips_only smb_acl_change continued_break
+    run_stage test/regression/run.py
   fi
 fi
+report_failures
