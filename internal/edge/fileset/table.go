@@ -10,7 +10,7 @@
 //
 //	s/b/<directory>/<stem>/         api.FileSetBranch without members
 //	s/b/<directory>/<stem>/<name>   api.Entry of a member
-//	l/revival/<shard>               api.LeaseRevival
+//	s/r/<shard>                     api.LeaseRevival; format 6 has it under l/revival/<shard>
 package fileset
 
 import (
@@ -52,25 +52,39 @@ func Load(store replica.Store, shardCount uint32, nextSequence uint64) *Table {
 		table.indexBranch(branch)
 	}
 	for shard := range shardCount {
-		revival := replica.Load[api.LeaseRevival](store, formatRevivalKey(shard))
+		revival := cmp.Or(replica.Load[api.LeaseRevival](store, formatRevivalKey(shard)),
+			replica.Load[api.LeaseRevival](store, fmt.Sprintf("%srevival/%d", replica.PrefixLease, shard)), &api.LeaseRevival{})
 		if table.revivals = append(table.revivals, revival); revival.GetSequence() > nextSequence {
-			table.SetRevival(shard, &api.LeaseRevival{Sequence: nextSequence, FeedPosition: revival.GetFeedPosition()})
+			revival.Sequence = nextSequence
+			table.storeRevival(shard)
 		}
 	}
 	return table
 }
 
-func formatRevivalKey(shard uint32) string {
-	return fmt.Sprintf("%srevival/%d", replica.PrefixLease, shard)
+func formatRevivalKey(shard uint32) string { return fmt.Sprintf("%s%d", replica.PrefixRevival, shard) }
+
+func (t *Table) storeRevival(shard uint32) {
+	t.store.Apply(replica.NewRecord(formatRevivalKey(shard), t.revivals[shard]))
 }
 
-// GetRevival returns nil if no lease session of the shard has expired during an edit.
+// GetRevival returns a record without a sequence number if no lease session of the shard has expired during an edit.
 func (t *Table) GetRevival(shard uint32) *api.LeaseRevival { return t.revivals[shard] }
 
-// SetRevival records that the shard's expired lease session has been reopened.
-func (t *Table) SetRevival(shard uint32, revival *api.LeaseRevival) {
-	t.revivals[shard] = revival
-	t.store.Apply(replica.NewRecord(formatRevivalKey(shard), revival))
+// FollowsLastOpen reports whether the hub has neither opened the shard's lease session nor revoked a lease between the last NoteOpen and opened.
+func (t *Table) FollowsLastOpen(shard uint32, opened *api.OpenSessionResponse) bool {
+	last := t.revivals[shard]
+	return !opened.GetMustResynchronize() && opened.GetGeneration() == last.GetGeneration()+1 && opened.GetRevocationCursor() == last.GetRevocationCursor()
+}
+
+// NoteOpen records that the shard's lease session has been opened. revivalSequence is the log's next sequence number if
+// the session had expired during an edit, and otherwise 0.
+func (t *Table) NoteOpen(shard uint32, opened *api.OpenSessionResponse, revivalSequence uint64) {
+	revival := t.revivals[shard]
+	if revival.Generation, revival.RevocationCursor = opened.GetGeneration(), opened.GetRevocationCursor(); revivalSequence != 0 {
+		revival.Sequence, revival.FeedPosition = revivalSequence, opened.GetFeedPosition()
+	}
+	t.storeRevival(shard)
 }
 
 // AddEditedName records an edit session on key. documentDirectory is nil unless its directory is one document.

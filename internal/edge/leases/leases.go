@@ -193,7 +193,8 @@ func (m *Manager) ExcludeConflictCopy(entry *api.Entry) {
 
 func (m *Manager) isUsingFence(ref leaseclient.Ref) bool {
 	session, last := m.edits.GetSession(ref.Key), m.log.GetLast(ref.Key)
-	return session != nil && session.State().Fence == ref.Fence || last != nil && last.Mutation.GetFence() == ref.Fence
+	return session != nil && session.State().Fence == ref.Fence || last != nil && last.Mutation.GetFence() == ref.Fence ||
+		m.log.GetOldestSharedSet(ref.Key).GetFence() == ref.Fence
 }
 
 // coverLocalNames takes leases for the names that were created before the directory lease arrived.
@@ -208,6 +209,9 @@ func (m *Manager) coverLocalNames(directoryID string) {
 // StartCoveringLocalNames is coverLocalNames, except that a large backlog is covered in the background.
 // A name that is opened, committed or recalled before its turn is covered then.
 func (m *Manager) StartCoveringLocalNames(directoryID string) {
+	for _, leaseKey := range m.log.ListSharedSetKeys(directoryID) { // it need not exist, and its members can be in another directory
+		m.CoverName(leaseKey)
+	}
 	names := slices.Sorted(m.log.AllNames(directoryID))
 	if len(names) <= 4*coverBatchNames {
 		m.coverLocalNames(directoryID)

@@ -71,6 +71,17 @@ func (l *Log) GetOldestSharedSet(leaseKey namespace.Key) *api.SharedSet {
 	return nil
 }
 
+// ListSharedSetKeys returns the sorted lease keys in a directory whose shared sets have records.
+func (l *Log) ListSharedSetKeys(directoryID string) (leaseKeys []namespace.Key) {
+	for leaseKey := range l.sharedSets {
+		if leaseKey.DirectoryID == directoryID {
+			leaseKeys = append(leaseKeys, leaseKey)
+		}
+	}
+	slices.SortFunc(leaseKeys, namespace.Key.Compare)
+	return leaseKeys
+}
+
 // GetLastSharedGroup returns the group with the newest record of a shared set, or nil.
 func (l *Log) GetLastSharedGroup(leaseKey namespace.Key) *Group {
 	if records := l.sharedSets[leaseKey]; len(records) > 0 {

@@ -20,6 +20,8 @@ const (
 	PrefixWriteMarker = PrefixSave + "w/"
 	// PrefixHoldGuard records are the PrefixSave records that PrimaryTerm.Hold requires; see FormatGuardKey.
 	PrefixHoldGuard = PrefixSave + "h/"
+	// PrefixRevival records are the PrefixSave records that say whether the lease session has expired during the others. They are never salvaged.
+	PrefixRevival = PrefixSave + "r/"
 	// PrefixLease records hold the lease table. A machine that takes over without being in sync drops them.
 	PrefixLease = "l/"
 	// PrefixCache records can be fetched again, and have no drafts. A machine that takes over without being in sync drops them.

@@ -93,12 +93,16 @@ func (b *Branches) NoteRevival(shard *hubsession.Shard, opened *api.OpenSessionR
 	if opened.GetMustResynchronize() { // the archive may lack the lease session, or its expiry
 		hadExpired = !opened.GetMayReclaim() || opened.GetHasUnconfirmedFences()
 	}
-	hadExpired = hadExpired || len(opened.GetRevocations()) > 0 || shard.HasTermLapsed() ||
+	mayHaveMissedExpiry := len(opened.GetRevocations()) > 0 ||
 		shard.Term().Duration == 0 && opened.GetGeneration() > shard.LastGeneration()+1 && !opened.GetMustResynchronize()
-	if hadExpired && (b.log.Len() > 0 || len(b.fileSets.ListEditedSets()) > 0) {
-		b.fileSets.SetRevival(shard.Index(), &api.LeaseRevival{Sequence: b.log.GetNextSequence(), FeedPosition: opened.GetFeedPosition()})
-		b.branchTreesAcrossLoss()
+	// A takeover from the hub's records drops the lease table with its generation and its cursor.
+	hadExpired = hadExpired || shard.HasTermLapsed() || mayHaveMissedExpiry && !b.fileSets.FollowsLastOpen(shard.Index(), opened)
+	if !hadExpired || b.log.Len() == 0 && len(b.fileSets.ListEditedSets()) == 0 {
+		b.fileSets.NoteOpen(shard.Index(), opened, 0)
+		return
 	}
+	b.fileSets.NoteOpen(shard.Index(), opened, b.log.GetNextSequence())
+	b.branchTreesAcrossLoss()
 }
 
 // IsEditedAcrossLoss reports whether an edit of a set, or its commit, has outlasted a lease.
@@ -111,8 +115,10 @@ func (b *Branches) IsEditedAcrossLoss(id namespace.SetID) bool {
 		})
 }
 
+// hasLostFence is false while a takeover has left the lease table empty. The first open of the lease session then decides.
 func (b *Branches) hasLostFence(edited *edits.Session) bool {
-	return edited.State().Fence != 0 && (b.leaseTable.GetFence(edited.Key()) != edited.State().Fence || b.sets.lacksDocumentLease(edited))
+	return edited.State().Fence != 0 && b.hub.GetShard(edited.Key().DirectoryID).LastGeneration() != 0 &&
+		(b.leaseTable.GetFence(edited.Key()) != edited.State().Fence || b.sets.lacksDocumentLease(edited))
 }
 
 // isCollisionHarmless reports whether record may be rejected without its set. A temporary name is created without a lease

@@ -8,6 +8,7 @@ package salvage
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -66,6 +67,9 @@ func Open(config Config, reader kv.Reader) (*Queue, error) {
 func (q *Queue) StageRecords(records []*api.PairRecord, abandonedSessionID string) (writes []kv.Write) {
 	id := fmt.Sprintf("%0*x", setIDLength, q.config.Monitor.GenerateID())
 	for index, record := range records {
+		if strings.HasPrefix(string(record.GetKey()), replica.PrefixRevival) {
+			continue
+		}
 		record = proto.CloneOf(record)
 		record.AbandonedSessionId = abandonedSessionID
 		q.addRecord(id, record)
