@@ -25,6 +25,7 @@ var (
 
 func TestMain(m *testing.M) {
 	faulttest.RunIfChildProcess()
+	harness.EnableInvariants()
 	m.Run()
 }
 

@@ -33,6 +33,11 @@ func getToolPath(name string) string {
 	return filepath.Join(FindModuleRoot(), ".tools", "harness", name)
 }
 
+var usesInvariants bool
+
+// EnableInvariants gives the program the checks of package invariants. It must precede the first BuildBinary.
+func EnableInvariants() { usesInvariants = true }
+
 var buildOnce = sync.OnceValues(func() (string, error) {
 	// Examining the sources makes them inputs of the test result that `go test` caches.
 	for _, name := range []string{"api", "cmd", "internal"} {
@@ -42,6 +47,9 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path, arguments := getToolPath("leasefs"), []string{"build", "-buildvcs=false"}
+	if usesInvariants {
+		path, arguments = getToolPath("invariants/leasefs"), append(arguments, "-tags", "invariants")
+	}
 	if os.Getenv("LEASEFS_TEST_RACE") != "" {
 		path, arguments = getToolPath("race/leasefs"), append(arguments, "-race")
 	}

@@ -45,7 +45,7 @@ func (m *Manager) IsDirectoryRemoved(directoryID string) bool {
 // DrainRemoval hastens the logged removal of a directory, and reports whether it has none.
 func (m *Manager) DrainRemoval(directoryID string) (isDrained bool) {
 	removal := m.loggedRemovals[directoryID]
-	if removal == nil || !slices.Contains(m.log.GetQueue(removal.Key()), removal) {
+	if removal == nil || removal.RemovedDirectoryID != directoryID || !slices.Contains(m.log.GetQueue(removal.Key()), removal) {
 		m.ForgetLoggedRemoval(directoryID)
 		return true
 	}

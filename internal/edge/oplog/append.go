@@ -18,6 +18,7 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	standsAlone := records[0].IsNewDirectory() || records[0].RemovedDirectoryID != "" || records[0].changesDirectoryPermissions() || records[0].isDetached()
 	writes := append(l.sealBeforeBarrier(records[0]), l.amendUnsentDirectory(records[0])...)
 	writes = append(writes, l.sealDisplacedSaves(records)...)
+	l.sealRemovedContents(records)
 	l.sealFullSets(records)
 	openGroups := l.listOpenGroups(records)
 	if !standsAlone {
@@ -67,6 +68,7 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	} else if endsGroup || standsAlone {
 		writes = append(writes, l.seal(group)...)
 	}
+	l.checkAcyclic(group)
 	return l.store.Apply(slices.Concat(writes, deletions, otherWrites)...)
 }
 
@@ -78,6 +80,35 @@ func (l *Log) sealDisplacedSaves(records []*Record) (writes []replica.Record) {
 		}
 	}
 	return writes
+}
+
+// sealRemovedContents precedes the append of records. It seals the groups that an rmdir waits for, so that no record that waits
+// for the rmdir can join them. Within a document directory, that would split the save, so it waits until the name is used again.
+func (l *Log) sealRemovedContents(records []*Record) {
+	for _, record := range records {
+		if record.DocumentDirectory == nil {
+			l.sealContents(record)
+		} else if last := l.GetLast(record.Key()); last != nil {
+			l.sealContents(last)
+		}
+	}
+}
+
+// sealContents seals the groups beneath the directory that removal removes, each with the other open groups of its file sets.
+// It has no effect unless removal is an rmdir.
+func (l *Log) sealContents(removal *Record) {
+	if removal.RemovedDirectoryID == "" {
+		return
+	}
+	for _, inside := range l.ListRecordsIn(removal.RemovedDirectoryID) {
+		if inside.DocumentDirectory != nil {
+			l.sealContents(inside)
+		}
+		if !inside.group.IsSealed {
+			id, _ := inside.SetID()
+			l.SealTogether(append([]*Group{inside.group}, removeElement(l.ListOpenGroups(id), inside.group)...))
+		}
+	}
 }
 
 // amendUnsentDirectory gives the permissions of change to the earlier records of a directory that the hub does not

@@ -49,6 +49,7 @@ func (g *Group) selectRecords(records []*Record, operationID string) *Group {
 
 // RemovePrefix drops a result of SelectPrefix or SelectRest whose outcome the hub has recorded. The rest gets a new operation ID.
 func (l *Log) RemovePrefix(prefix *Group) {
+	checkCommitted(prefix)
 	if group := prefix.Records[0].group; group != prefix {
 		group.OperationID = deriveRestID(prefix)
 		l.store.Apply(l.extractRecords(group, prefix.Records)...)

@@ -9,8 +9,7 @@
 //   - The groups of one file set commit in the order in which they were sealed.
 //   - An unsealed group is the last one for each of its names, so merging groups makes no cycle.
 //   - A save leaves the log only when it commits, when a later save of the same edit session and user
-//     replaces it, when its content moves to another name, or when it is a deleted temporary or owner file
-//     or a deleted file in a removed directory that the hub has never seen.
+//     replaces it, when its content moves to another name, or when it is a deleted temporary or owner file.
 //
 // Key layout, below replica.PrefixSave:
 //
@@ -76,7 +75,7 @@ type Record struct {
 	// SupersededTime is the AppendTime of the oldest record that this one has superseded, or 0. It is not stored.
 	SupersededTime time.Duration
 	group          *Group
-	isTentative    bool          // see Hold
+	holdCount      int           // of the operations that may withdraw or have amended it; see Hold
 	previous       *Record       // in the queue of its name
 	element        *list.Element // in Log.records
 }

@@ -184,3 +184,26 @@ func TestGroupSizeIsBounded(t *testing.T) {
 	}
 	require.Equal(t, 6*namespace.MaxGroupMutations, f.log.Len())
 }
+
+// Format 6 has let a record join a group that an rmdir waits for, although the record waits for that rmdir.
+func TestStoredCycleThroughARemovalDrains(t *testing.T) {
+	f := newFixture()
+	f.heads[parseKey("project")], f.heads[parseKey("old/plan")] = "d1", "v1"
+	store := func(record *Record, sequence, groupID uint64) {
+		record.Mutation.Sequence, record.group = sequence, &Group{id: groupID, sealOrder: sequence}
+		f.store.Apply(record.Encode(record.formatStoreKey()), encodeSeal(record.group))
+	}
+	removal, creation := f.newRecord("project", "", ""), f.newRecord("project", "d2", "")
+	removal.RemovedDirectoryID = "old"
+	creation.Mutation.BaseVersionId, creation.Mutation.Inode = "", &api.Inode{Kind: api.Kind_KIND_DIRECTORY, FileId: "new"}
+	store(f.newRecord("old/plan", "", ""), 1, 1)
+	store(removal, 2, 2)
+	store(creation, 3, 3)
+	store(f.newRecord("new/plan", "v2", ""), 4, 1)
+	for f.log = Load(&f.store, 0); f.log.Len() > 0; {
+		ready := f.listReadyGroups()
+		require.Len(t, ready, 1, formatLog(f.log))
+		f.commit(t, ready[0])
+	}
+	require.Equal(t, "v2", f.heads[parseKey("new/plan")])
+}

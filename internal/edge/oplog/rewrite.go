@@ -12,11 +12,13 @@ import (
 )
 
 // Rewrite replaces the mutation of an unclaimed record, or drops the record if Mutation is nil.
+// Only the records of a directory that contains none may be dropped.
 type Rewrite struct {
-	Record            *Record
-	Mutation          *api.Mutation
-	DocumentDirectory *api.Key
-	FeedPosition      uint64
+	Record             *Record
+	RemovedDirectoryID string
+	Mutation           *api.Mutation
+	DocumentDirectory  *api.Key
+	FeedPosition       uint64
 }
 
 // ListRecordsIn returns the records of a directory, including those that can only become recovery copies.
@@ -37,15 +39,18 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 	for _, rewrite := range rewrites {
 		if rewrite.Mutation != nil {
 			l.removeFromNameIndex(rewrite.Record)
+		} else {
+			l.checkDroppable(rewrite.Record)
 		}
 	}
-	writes := l.rewriteOrigins(rewrites)
+	writes := l.rewriteReferences(rewrites)
 	for _, rewrite := range rewrites {
 		record, group := rewrite.Record, rewrite.Record.group
 		if rewrite.Mutation == nil {
 			writes = append(writes, l.unlink(record))
 		} else {
 			record.Mutation, record.DocumentDirectory, record.FeedPosition = rewrite.Mutation, rewrite.DocumentDirectory, rewrite.FeedPosition
+			record.RemovedDirectoryID = rewrite.RemovedDirectoryID
 			l.indexByName(record)
 			l.joinSetInOrder(record)
 			writes = append(writes, record.Encode(record.formatStoreKey()))
@@ -56,41 +61,44 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 			writes = append(writes, replica.NewDeletion(formatGroupKey(group.id)))
 		}
 	}
+	for _, rewrite := range rewrites {
+		l.checkAcyclic(rewrite.Record.group)
+	}
 	return l.store.Apply(writes...)
 }
 
-// rewriteOrigins precedes rewrites. An origin in a directory that gets a new ID follows it, and one in a directory
-// that is dropped gives way to the origin of the version that it names.
-func (l *Log) rewriteOrigins(rewrites []Rewrite) (writes []replica.Record) {
-	newIDs, earlierOrigins, rewritten := map[string]string{}, map[string]*api.Origin{}, map[*Record]*api.Mutation{}
+// rewriteReferences precedes rewrites. An origin or a displaced version in a directory that gets a new ID follows it.
+// An origin in a directory that is dropped is cleared.
+func (l *Log) rewriteReferences(rewrites []Rewrite) (writes []replica.Record) {
+	newIDs, rewritten := map[string]string{}, map[*Record]*api.Mutation{}
 	for _, rewrite := range rewrites {
-		former := rewrite.Record.Mutation
-		if rewritten[rewrite.Record] = rewrite.Mutation; namespace.IsDirectory(former.GetInode()) {
-			newIDs[former.GetInode().GetFileId()] = rewrite.Mutation.GetInode().GetFileId()
-		} else if rewrite.Mutation == nil {
-			earlierOrigins[former.GetVersionId()] = former.GetInode().GetOrigin()
+		if former := rewrite.Record.Mutation.GetInode(); namespace.IsDirectory(former) {
+			newIDs[former.GetFileId()] = rewrite.Mutation.GetInode().GetFileId()
 		}
+		rewritten[rewrite.Record] = rewrite.Mutation
 	}
 	for record := range l.Records {
-		origin := record.Mutation.GetInode().GetOrigin()
-		newID, isChanged := newIDs[origin.GetKey().GetDirectoryId()]
+		originID, isOriginChanged := newIDs[record.Mutation.GetInode().GetOrigin().GetKey().GetDirectoryId()]
+		displacedID := newIDs[record.Mutation.GetReplaced().GetDisplaced().GetKey().GetDirectoryId()]
 		mutation, isRewritten := rewritten[record]
-		if !isChanged || isRewritten && mutation == nil {
+		if !isOriginChanged && displacedID == "" || isRewritten && mutation == nil {
 			continue
 		}
-		if origin = proto.CloneOf(origin); newID != "" {
-			origin.Key.DirectoryId = newID
+		if !isRewritten {
+			record.Mutation = proto.CloneOf(record.Mutation)
+			mutation = record.Mutation
 		}
-		for isDropped := newID == ""; isDropped; _, isDropped = newIDs[origin.GetKey().GetDirectoryId()] {
-			origin = earlierOrigins[origin.GetVersionId()]
+		if originID != "" {
+			mutation.Inode.Origin.Key.DirectoryId = originID
+		} else if isOriginChanged {
+			mutation.Inode.Origin = nil
 		}
-		if isRewritten {
-			mutation.Inode.Origin = origin
-			continue
+		if displacedID != "" {
+			mutation.Replaced.Displaced.Key.DirectoryId = displacedID
 		}
-		record.Mutation = proto.CloneOf(record.Mutation)
-		record.Mutation.Inode.Origin = origin
-		writes = append(writes, record.Encode(record.formatStoreKey()))
+		if !isRewritten {
+			writes = append(writes, record.Encode(record.formatStoreKey()))
+		}
 	}
 	return writes
 }
@@ -106,13 +114,19 @@ func (l *Log) joinSetInOrder(record *Record) {
 }
 
 // closesCycle reports whether group must not wait for predecessor, because that waits for group. Groups wait only for
-// those that were sealed before them, except that a rewrite can move a directory into one that was made later.
-// The moved directory then commits before its new parent, whose ID it already has.
+// those that were sealed before them, with two exceptions:
+//   - A rewrite can move a directory into one that was made later. The moved directory then commits before its new parent,
+//     whose ID it already has.
+//   - A stored log can have an rmdir that has not sealed the groups inside, which later records have joined. It then goes first,
+//     and the hub keeps the directory.
 func (l *Log) closesCycle(group, predecessor *Group) bool {
 	if predecessor == group { // a resolution makes a directory and its entries in one group
 		return true
 	}
-	if !group.IsSealed || predecessor.sealOrder <= group.sealOrder || !predecessor.Records[0].IsNewDirectory() {
+	first, last := group.Records[0], predecessor.Records[len(predecessor.Records)-1]
+	hasLaterParent := group.IsSealed && predecessor.sealOrder > group.sealOrder && predecessor.Records[0].IsNewDirectory()
+	hasLaterContents := first.RemovedDirectoryID != "" && last.Mutation.GetSequence() > first.Mutation.GetSequence()
+	if !hasLaterParent && !hasLaterContents {
 		return false
 	}
 	isVisited := map[*Group]bool{predecessor: true}

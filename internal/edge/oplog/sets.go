@@ -71,6 +71,7 @@ func (l *Log) SealTogether(groups []*Group) *Group {
 		writes = append(writes, record.Encode(record.formatStoreKey()))
 	}
 	l.store.Apply(append(writes, l.seal(merged)...)...)
+	l.checkAcyclic(merged)
 	return merged
 }
 

@@ -171,11 +171,17 @@ func (c *Committer) commitPrepared(prepared *preparedCommit) error {
 func (c *Committer) prepareCommit(group *oplog.Group, pipeline *committer.Pipeline, isWhole bool) (parts []*preparedCommit, err error) {
 	var mutations []*api.Mutation
 	for _, record := range group.Records {
+		if err := c.preparer.followMigratedName(record); err != nil {
+			return nil, err
+		}
 		mutation := proto.CloneOf(record.Mutation)
 		if err := c.preparer.obtainFence(record, mutation); err != nil {
 			return nil, err
 		}
 		mutations = append(mutations, mutation)
+	}
+	if err := c.preparer.loadSetMembers(group); err != nil {
+		return nil, err
 	}
 	c.ordering.EndLeaseWait(group)
 	position := c.log.Freeze(group, c.monitor.GenerateID())

@@ -166,6 +166,18 @@ func (p *Preparer) obtainFence(record *oplog.Record, mutation *api.Mutation) err
 	return nil
 }
 
+// loadSetMembers may block. A set that has outlasted a lease recalls its other members, which the catalog lacks after a takeover.
+func (p *Preparer) loadSetMembers(group *oplog.Group) error {
+	for _, id := range slices.Clone(group.Sets) {
+		if !p.catalog.IsListed(id.DirectoryID) && (p.fileSets.GetBranch(id) != nil || p.branches.IsEditedAcrossLoss(id)) {
+			if err := p.listings.LoadDirectory(&call.Operation{}, id.DirectoryID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // hasLostSharedSet may block. set is the lease under which a member of a shared set was changed, or nil. The fence of the
 // member does not show its loss if that is a new name, which the next holder could not take.
 func (p *Preparer) hasLostSharedSet(set *api.SharedSet) (isLost bool, err error) {
@@ -238,19 +250,30 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	if !hasPassed() {
 		return nil
 	}
-	p.monitor.WaitForChange(idletime.SaveGap, func() bool { return p.edits.FindSession(editsession.Beneath(directoryID), p.policy.IsInUse) == nil })
+	// The directories that follow a removal under this name get later generations. Only the last can have edit sessions.
+	listSessions := func() []*edits.Session {
+		shown := p.tree.GetView(key).Inode
+		if !namespace.IsDirectory(shown) {
+			return nil
+		}
+		return p.edits.ListSessions(editsession.Beneath(shown.GetFileId()))
+	}
+	p.monitor.WaitForChange(idletime.SaveGap, func() bool { return !slices.ContainsFunc(listSessions(), p.policy.IsInUse) })
 	if p.monitor.IsClosed() {
 		return filesystem.ErrClosed
 	}
-	for _, ended := range append(p.edits.ListSessions(editsession.Beneath(directoryID)), p.edits.GetSession(key)) {
+	sessions := listSessions()
+	if namespace.IsDirectory(p.tree.GetView(key).Inode) {
+		sessions = append(sessions, p.edits.GetSession(key))
+	}
+	for _, ended := range sessions {
 		if ended != nil && p.edits.GetSession(ended.Key()) == ended {
 			p.saver.OrphanWriters(ended) // an edit session cannot change its key
 			p.lifecycle.EndSession(ended)
 		}
 	}
 	p.checkpoints.PublishUnsentCheckpoints()
-	records := slices.DeleteFunc(slices.Clone(p.log.GetQueue(key)), func(record *oplog.Record) bool { return record.Mutation.GetInode().GetFileId() != directoryID })
-	rewrites := p.rewriter.ListMoveRewrites(records, &call.Name{Key: key})
+	rewrites := p.rewriter.ListMoveRewrites(p.log.GetQueue(key), &call.Name{Key: key})
 	isMerged := namespace.IsDirectory(p.catalog.Get(key).GetInode())
 	for index := range rewrites {
 		if isMerged { // the office knew none of the other directory's files

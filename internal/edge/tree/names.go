@@ -64,11 +64,14 @@ func (t *Tree) IsProvisional(key namespace.Key) bool {
 // HasUnsentRemoval reports whether the log removes the directory that was made at key, and the hub has not been told of that.
 func (t *Tree) HasUnsentRemoval(key namespace.Key) bool { return t.findUnsentRemoval(key) >= 0 }
 
-// findUnsentRemoval returns the index of that removal in the queue of key, or -1.
+// findUnsentRemoval returns the index of the last such removal in the queue of key, or -1.
 func (t *Tree) findUnsentRemoval(key namespace.Key) int {
-	return slices.IndexFunc(t.log.GetQueue(key), func(record *oplog.Record) bool {
-		return record.RemovedDirectoryID != "" && record.Group().OperationID == "" && t.IsDirectoryMadeAt(key)
-	})
+	for index, record := range slices.Backward(t.log.GetQueue(key)) {
+		if id := record.RemovedDirectoryID; id != "" && record.Group().OperationID == "" && (t.IsDirectoryMadeAt(key) || t.log.GetNewDirectory(id) != nil) {
+			return index
+		}
+	}
+	return -1
 }
 
 // IsDirectoryMadeAt reports whether the hub has a directory at key that was made there, and not moved there.
@@ -79,10 +82,14 @@ func (t *Tree) IsDirectoryMadeAt(key namespace.Key) bool {
 
 // GetNextDirectoryGeneration returns the generation of a directory that is made at key now.
 func (t *Tree) GetNextDirectoryGeneration(key namespace.Key) uint64 {
-	if t.HasUnsentRemoval(key) {
-		return t.catalog.Get(key).GetDirectoryGeneration() + 1
+	generation := t.catalog.Get(key).GetDirectoryGeneration()
+	if index := t.findUnsentRemoval(key); index >= 0 {
+		if creation := t.log.GetNewDirectory(t.log.GetQueue(key)[index].RemovedDirectoryID); creation != nil {
+			generation = creation.Mutation.GetDirectoryGeneration()
+		}
+		generation++
 	}
-	return t.catalog.Get(key).GetDirectoryGeneration()
+	return generation
 }
 
 // FindCommittedHeadID returns the version that the next commit of key must build on, or nil if the catalog lacks key.

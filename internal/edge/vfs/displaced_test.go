@@ -129,7 +129,7 @@ func TestRemovalOfAnUnsentDirectoryKeepsAnotherUsersVersion(t *testing.T) {
 		editor.removeSite("site")
 		editor.createSite("site", "stale!")
 		f.leeds.IsCut = false
-		f.requireSiteFiles([]string{"stale!"}, []string{"theirs"})
+		f.requireSiteFiles([]string{"stale!", "theirs"}, nil)
 	})
 }
 
@@ -178,7 +178,11 @@ func TestUnsentDirectoryKeepsTheVersionsUnderItsPath(t *testing.T) {
 					create(editor, "stale!")
 					f.leeds.IsCut = false
 					f.world.Sleep(40 * time.Second)
-					f.requireSiteFiles([]string{"stale!", "theirs"}, nil)
+					var expectedListed []string
+					if isRepeated && style == "rename" { // the editor knew that version under another path and ID
+						expectedListed = []string{"discarded"}
+					}
+					f.requireSiteFiles([]string{"stale!", "theirs"}, expectedListed)
 				})
 			})
 		}

@@ -139,17 +139,18 @@ func TestRecreatedDocumentIsSentWithinTwoSecondsOfItsSave(t *testing.T) {
 	})
 }
 
-func TestOtherUsersFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsListed(t *testing.T) {
+func TestOtherUsersFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsKept(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {
 		author, otherUser := f.startOutage(), f.leeds.as(3)
 		author.mkdir("new")
 		author.write("new/a.txt", "work")
+		directoryID := author.stat("new").Inode.GetFileId()
 		otherUser.rename("new/a.txt", "new/b.txt")
 		otherUser.unlink("new/b.txt")
 		otherUser.removeEmptyDirectory("new")
 		f.healAndCommit()
-		require.Contains(t, f.readListedCopies(), "work")
+		require.Equal(t, []string{"work"}, f.readHistory(directoryID, "b.txt"))
 	})
 }
 

@@ -114,12 +114,8 @@ func TestRemovalOfAnUnsentDirectoryKeepsADueCopy(t *testing.T) {
 		alice.rename("scratch/notes.txt", "notes.txt")
 		require.NoError(t, alice.tryRemoveDirectory("scratch"))
 		f.healAndCommit()
-		f.requireSets(map[string]string{"plan.dwg": "base", "notes.txt": "aaa1", "notes~1.txt": "ccc1"})
-		for _, path := range alice.listFiles("", filesystem.RootNode) {
-			if strings.Contains(path, "(conflict") {
-				require.Zero(t, alice.stat(path).Inode.GetMode()&0o007, "the directory did not admit others")
-			}
-		}
+		f.requireSets(map[string]string{"plan.dwg": "base", "notes.txt": "aaa1", "scratch/notes~1.txt": "ccc1"})
+		require.Zero(t, alice.stat("scratch").Inode.GetMode()&0o007, "the directory did not admit others")
 	})
 }
 

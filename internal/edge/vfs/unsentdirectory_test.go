@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
 func (u user) tryRemoveDirectory(path string) error {
@@ -81,4 +82,42 @@ func TestDirectoryOfAnOutageCanBeRemovedDuringIt(t *testing.T) {
 		_, err := f.perth.as(2).lookup("work")
 		require.ErrorIs(t, err, filesystem.ErrNotFound)
 	})
+}
+
+// readHistory returns the contents of the versions of a name, newest first.
+func (f *testCluster) readHistory(directoryID, name string) (texts []string) {
+	f.waitUntilConverged()
+	for _, version := range f.ListVersions(namespace.NewKey(directoryID, name).Encode(), 100) {
+		if version.GetInode() != nil {
+			texts = append(texts, f.Blobs.ReadText(version.GetInode().GetContent()))
+		}
+	}
+	return texts
+}
+
+func TestSavesInARemovedDirectoryOfAnOutageReachTheHistory(t *testing.T) {
+	t.Parallel()
+	for _, removerUID := range []uint32{1, 3} {
+		runCluster(t, func(f *testCluster) {
+			author, remover := f.startOutage(), f.leeds.as(removerUID)
+			author.mkdir("jobs/new")
+			for _, text := range []string{"first", "again"} {
+				author.mkdir("jobs/new/tender")
+				author.write("jobs/new/tender/deck.dwg", text)
+				f.world.Sleep(time.Minute)
+				remover.revise("jobs/new/tender/deck.dwg", "#####")
+				remover.unlink("jobs/new/tender/deck.dwg")
+				remover.removeEmptyDirectory("jobs/new/tender")
+			}
+			author.rename("jobs/new", "jobs/site")
+			key := namespace.NewKey(author.stat("jobs/site").Inode.GetFileId(), "tender")
+			f.leeds.restart()
+			f.healAndCommit()
+			for generation, text := range []string{"first", "again"} {
+				require.Equal(t, []string{"#####", text}, f.readHistory(namespace.DeriveDirectoryID(key, uint64(generation)), "deck.dwg"))
+			}
+			_, err := f.perth.as(2).lookup("jobs/site/tender")
+			require.ErrorIs(t, err, filesystem.ErrNotFound)
+		})
+	}
 }

@@ -25,7 +25,7 @@ type Table struct {
 	setLockCounts    map[namespace.Key]int // by lease key
 	lockedWaitCounts map[string]int        // by directory ID: the calls that wait for a hand-off under its lock
 	renameCount      int                   // the renames between directories that are in progress
-
+	lockSerial       uint64
 }
 
 // New returns a Table with its collaborators.
@@ -38,6 +38,9 @@ func New(hints *idletime.Tracker, monitor *monitor.Monitor) *Table {
 
 // CountNameLocks returns the number of locks on key.
 func (t *Table) CountNameLocks(key namespace.Key) int { return t.nameLockCounts[key] }
+
+// LockSerial rises with each lock on a name.
+func (t *Table) LockSerial() uint64 { return t.lockSerial }
 
 // CountSetLocks returns the number of locks on the file set that has the lease key key.
 func (t *Table) CountSetLocks(key namespace.Key) int { return t.setLockCounts[key] }
@@ -61,6 +64,7 @@ func getHeldLocks(op *call.Operation) *heldLocks { return attachment.Get[heldLoc
 func (t *Table) AddNameLock(op *call.Operation, key namespace.Key) {
 	locks := getHeldLocks(op)
 	t.nameLockCounts[key]++
+	t.lockSerial++
 	locks.lockedKeys = append(locks.lockedKeys, key)
 }
 

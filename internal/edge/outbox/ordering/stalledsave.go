@@ -6,14 +6,19 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/invariants"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/oplog"
 )
 
 // stallProbeInterval lets a removal commit because it is awaited, and bounds the cost of FindStalledSave, which may visit the whole log.
 const stallProbeInterval = 2 * time.Second
+
+// maxIdleProbes outlasts every timer that holds back an awaited group.
+const maxIdleProbes = 90
 
 // StallProbe belongs to one wait for the commits of key.
 type StallProbe struct {
@@ -21,8 +26,9 @@ type StallProbe struct {
 	dueTime time.Duration
 	refusal *filesystem.BusyError // nil until a stalled save or a failing commit is found
 	// remainingWork counts the records and bytes of the awaited groups, and progressTime is when it last changed.
-	remainingWork uint64
-	progressTime  time.Duration
+	remainingWork  uint64
+	progressTime   time.Duration
+	idleProbeCount int // see checkProgress
 }
 
 // Refusal returns nil until a stalled save or a failing commit is found.
@@ -45,15 +51,30 @@ func (o *Order) DetectStall(probe *StallProbe) bool {
 		remainingWork += uint64(len(group.Records)) + group.Transfer.RemainingBytes.Load()
 	}
 	if remainingWork != probe.remainingWork {
-		probe.remainingWork, probe.progressTime = remainingWork, o.monitor.Now()
+		probe.remainingWork, probe.progressTime, probe.idleProbeCount = remainingWork, o.monitor.Now(), 0
 	}
 	if stalled := o.policy.FindStalledSave(groups); stalled != nil {
 		probe.refusal = &filesystem.BusyError{Refusal: stalled.NewRefusal()}
 	} else if slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing() {
 		// The second case covers the waits for other names, such as the saves that a mutex guards.
 		probe.refusal = o.newFailingCommitError()
+	} else if invariants.Enabled {
+		o.checkProgress(probe, groups)
 	}
 	return probe.refusal != nil
+}
+
+// checkProgress panics if a wait for groups has neither a refusal nor a commit in flight, although the hub accepts commits.
+// It counts probes, because a pause of the process is no such wait.
+func (o *Order) checkProgress(probe *StallProbe, groups []*oplog.Group) {
+	isUnready := func(shard *hubsession.Shard) bool {
+		return !shard.IsCatalogFresh() || !shard.IsOpen() || shard.IsRecovering()
+	}
+	if probe.idleProbeCount++; len(groups) == 0 || slices.ContainsFunc(groups, (*oplog.Group).IsClaimed) || slices.ContainsFunc(o.hub.Shards(), isUnready) {
+		probe.idleProbeCount = 0
+	} else if probe.idleProbeCount > maxIdleProbes {
+		invariants.Failf("the wait for %q has had no deadline and no commit in flight for %d probes", probe.key, probe.idleProbeCount)
+	}
 }
 
 func (o *Order) newFailingCommitError() *filesystem.BusyError {

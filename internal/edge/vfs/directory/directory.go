@@ -102,7 +102,7 @@ func (r *Remover) RemoveDirectory(op *call.Operation, name *call.Name, precedesM
 		return err
 	}
 	if r.tree.IsOnlyLocal(name.Key) && !r.ordering.HasPrunedObjects(directoryID) {
-		return r.rewriter.removeUnsentDirectory(op, name)
+		return r.removeUnsentDirectory(op, name)
 	}
 	if err := r.branches.CheckOutsideBranch(op, name); err != nil {
 		return err

@@ -107,7 +107,7 @@ func (r *Remover) CommitRemoval(group *oplog.Group) error {
 	send := func(isSalvaged bool) error {
 		return r.sendDirectoryOperation(record.Key(), func() *api.HubRequest { return committer.NewRemovalRequest(record, group.OperationID, isSalvaged) })
 	}
-	err := send(false)
+	err := send(record.Mutation.GetFence() == 0) // the removal of an unsent directory needs no lease
 	if control.GetCode(err) == api.HubError_STALE_FENCE {
 		err = send(true)
 	}

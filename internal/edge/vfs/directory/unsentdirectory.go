@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -32,8 +33,9 @@ import (
 	"leasefs/internal/edge/workingcopy/records"
 )
 
-// A directory that was made during an outage exists only in this office's log, so it is moved or removed by
-// rewriting that log. Its ID derives from its name, and a move gives it and its subdirectories new ones.
+// A directory that was made during an outage exists only in this office's log, so it is moved by rewriting that log.
+// Its ID derives from its name, and a move gives it and its subdirectories new ones. Its removal is logged like any other, so
+// that the saves in it reach the history. Only a directory without records leaves the log uncommitted.
 
 // Rewriter moves and removes the directories that the hub has not been told of.
 type Rewriter struct {
@@ -112,91 +114,77 @@ func (r *Rewriter) listDirectoryRecords(key namespace.Key) []*oplog.Record {
 	return queue[slices.Index(queue, r.log.GetNewDirectory(r.tree.GetView(key).Inode.GetFileId())):]
 }
 
-// removeUnsentDirectory blocks. The files that were made and deleted in it never reach the hub, except the versions
-// that are due to become conflict copies. Those go to its parent.
-func (r *Rewriter) removeUnsentDirectory(op *call.Operation, name *call.Name) error {
-	if err := r.lockUnsentDirectory(op, name); err != nil {
+// removeUnsentDirectory blocks.
+func (r *Remover) removeUnsentDirectory(op *call.Operation, name *call.Name) error {
+	if err := r.rewriter.lockUnsentDirectory(op, name); err != nil {
 		return err
 	}
 	directoryID := r.tree.GetView(name.Key).Inode.GetFileId()
+	inside, err := r.rewriter.vacateDirectory(name)
+	if err != nil {
+		return err
+	}
+	if len(inside) == 0 {
+		return r.rewriter.dropDirectory(name)
+	}
+	err = r.finishRemoval(op, name, directoryID, r.saver.BeginNameChange(op, name))
+	if r.tree.GetView(name.Key).Inode.GetFileId() != directoryID {
+		r.nodes.ForgetDirectoryID(directoryID) // a move of its parent gives this ID to the next directory of that path
+	}
+	return err
+}
+
+// vacateDirectory precedes the removal of the unsent directory at name, and returns the records in it.
+func (r *Rewriter) vacateDirectory(name *call.Name) (inside []*oplog.Record, err error) {
+	directory := r.tree.GetView(name.Key).Inode
 	if r.checkpoints.MayBeSalvagedIntoUnsent() {
-		return filesystem.ErrCutOff
+		return nil, filesystem.ErrCutOff
 	}
 	r.checkpoints.PublishUnsentCheckpoints()
-	inside := r.log.ListRecordsIn(directoryID)
+	inside = r.log.ListRecordsIn(directory.GetFileId())
 	if slices.ContainsFunc(inside, func(record *oplog.Record) bool {
 		return record.Mutation.GetMode() != api.Mutation_NORMAL && !isListedRecoveryCopy(record) || r.tree.GetView(record.Key()).Inode != nil
 	}) {
-		return filesystem.ErrNotEmpty
+		return nil, filesystem.ErrNotEmpty
 	} else if r.appender.RestrictsEarlierVersions(name, inside) {
-		return filesystem.ErrCutOff
-	}
-	for _, record := range inside {
-		if isDue, isVisible := r.isCopyDue(record); isDue {
-			r.appendCopyBeside(name.Key, record, isVisible)
-		}
-	}
-	var rewrites []oplog.Rewrite
-	for _, record := range append(inside, r.listDirectoryRecords(name.Key)...) {
-		rewrites = append(rewrites, oplog.Rewrite{Record: record})
+		return nil, filesystem.ErrCutOff
 	}
 	for _, unlinked := range r.listUnlinkedWriteNodes() {
-		if unlinked.Key().DirectoryID == directoryID { // its later saves go beside the directory too
+		if unlinked.Key().DirectoryID == directory.GetFileId() { // its later saves go beside the directory
 			unlinked.SetDirectoryID(name.Key.DirectoryID)
 			unlinked.SetParent(name.Directory)
-			access.RestrictByDirectory(unlinked.EditInode(), r.tree.GetView(name.Key).Inode, unlinked.Inode().GetUid())
+			access.RestrictByDirectory(unlinked.EditInode(), directory, unlinked.Inode().GetUid())
 		}
 	}
-	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
-		r.nodes.UnlinkNode(removed, nodes.LinkRemoved)
-		r.nodes.ForgetDirectoryID(directoryID) // the next directory of this name has the same ID
-	}
-	r.nodes.AdvanceDirectoryTime(name.Key.DirectoryID, r.monitor.ReadWallTime())
-	return r.monitor.WaitDurable(r.ApplyRewrites(rewrites))
+	return inside, nil
 }
 
 func isListedRecoveryCopy(record *oplog.Record) bool {
 	return record.Mutation.GetMode() == api.Mutation_RECOVERY && record.Mutation.GetCompanion()
 }
 
-// isCopyDue reports whether the hub would keep the version of record as a conflict copy, because a later file of its
-// name has replaced it without proof. So is a version that another user has deleted without proof, unless that user
-// had only moved it here: no history has it otherwise.
-func (r *Rewriter) isCopyDue(record *oplog.Record) (isDue, isVisible bool) {
-	if isListedRecoveryCopy(record) {
-		return record.Mutation.GetReplaced().GetDisplaced() == nil, false // see ListConsumingWrites
-	} else if record.Draft.GetSize() == 0 && len(record.Mutation.GetInode().GetSymlinkTarget()) == 0 &&
-		(namespace.IsDirectory(record.Mutation.GetInode()) || !namespace.HasStreamBytes(record.Mutation.GetInode())) {
-		return false, false
+// dropDirectory blocks. It takes the unsent directory at name, which contains no record, out of the log.
+func (r *Rewriter) dropDirectory(name *call.Name) error {
+	directoryID := r.tree.GetView(name.Key).Inode.GetFileId()
+	var rewrites []oplog.Rewrite
+	for _, record := range r.listDirectoryRecords(name.Key) {
+		rewrites = append(rewrites, oplog.Rewrite{Record: record})
 	}
-	isUnproven, isMoved := false, !record.Mutation.GetIsSave() && slices.ContainsFunc(record.Mutation.GetMoves(), (*api.Move).GetIsArrival)
-	for _, later := range r.log.GetQueue(record.Key()) {
-		if replaced := later.Mutation.GetReplaced(); replaced.GetVersionId() == record.Mutation.GetVersionId() {
-			isUnproven, isVisible = true, isVisible || replaced.GetVisible()
-		}
-		uid := later.Mutation.GetUser().GetUid()
-		isOwn := uid == record.Mutation.GetInode().GetAuthor().GetUid() || isMoved && uid == record.Mutation.GetUser().GetUid()
-		isDue = isDue || isUnproven && (!later.IsDeletion() || !isOwn)
+	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
+		r.nodes.UnlinkNode(removed, nodes.LinkRemoved)
+		r.nodes.ForgetDirectoryID(directoryID) // the next directory of this name has the same ID
 	}
-	return isDue, isVisible
+	r.nodes.AdvanceDirectoryTime(name.Key.DirectoryID, r.monitor.ReadWallTime())
+	return r.waitForRewrites(r.ApplyRewrites(rewrites))
 }
 
-// appendCopyBeside logs the version of record as a conflict copy beside the directory at key, which contains record.
-func (r *Rewriter) appendCopyBeside(key namespace.Key, record *oplog.Record, isVisible bool) {
-	inode, author := proto.CloneOf(record.Mutation.GetInode()), cmp.Or(record.Mutation.GetInode().GetAuthor(), record.Mutation.GetUser())
-	if author.GetOffice() != r.config.Office { // an office may name only its own users
-		author = record.Mutation.GetUser()
+// waitForRewrites blocks until position is durable. Rewrites cannot be withdrawn, so a failure is no refusal.
+func (r *Rewriter) waitForRewrites(position uint64) error {
+	if err := r.monitor.WaitDurable(position); err != nil {
+		r.config.Logger.Warn("the move or removal of a new directory has no second copy yet", "error", err)
+		return fmt.Errorf("%w: %w", filesystem.ErrOutcomeUnknown, err)
 	}
-	inode.Origin = nil
-	access.RestrictByDirectory(inode, r.tree.GetView(key).Inode, author.GetUid())
-	mutation := &api.Mutation{
-		Key: namespace.Key{DirectoryID: key.DirectoryID,
-			Name: record.Key().Name}.Encode(), VersionId: r.monitor.GenerateID(), Inode: inode, EditSessionId: r.monitor.GenerateID(),
-		User: author, SaveTime: record.Mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: !isVisible,
-		EpochPosition: record.Mutation.GetEpochPosition(),
-	}
-	r.appender.AppendRecords([]*oplog.Record{{Mutation: mutation, Draft: record.Draft, IsUnacknowledged: record.IsUnacknowledged,
-		AppendTime: r.monitor.Now()}}, true)
+	return nil
 }
 
 // moveUnsentDirectory blocks.
@@ -232,7 +220,7 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 	r.nodes.AdvanceDirectoryTime(destination.Key.DirectoryID, r.monitor.ReadWallTime())
 	r.ApplyRewrites(rewrites)
 	r.changeFeed.KeepVersionsUnderPath(op, destination.Directory.JoinPath(destination.Spelling+"/"))
-	return r.monitor.WaitDurable(r.primaryTerm.Apply())
+	return r.waitForRewrites(r.primaryTerm.Apply())
 }
 
 // followsUnsentRemoval reports whether the unsent directory directoryID was made after the unsent removal that is the last record of key.
@@ -241,18 +229,50 @@ func (r *Rewriter) followsUnsentRemoval(directoryID string, key namespace.Key) b
 	return r.tree.HasUnsentRemoval(key) && last.RemovedDirectoryID != "" && last.Mutation.GetSequence() < r.log.GetNewDirectory(directoryID).Mutation.GetSequence()
 }
 
-// ListMoveRewrites returns the rewrites that move the unsent directory of records, and all beneath it, to destination.
+// ListMoveRewrites returns the rewrites that move records, and all beneath their directories, to destination. records are
+// the end of one name's queue, from a mkdir on.
 func (r *Rewriter) ListMoveRewrites(records []*oplog.Record, destination *call.Name) (rewrites []oplog.Rewrite) {
 	generation := r.tree.GetNextDirectoryGeneration(destination.Key)
-	newID := namespace.DeriveDirectoryID(destination.Key, generation)
+	if slices.Index(r.log.GetQueue(destination.Key), records[0]) == 0 { // no removal precedes the directory
+		generation = r.catalog.Get(destination.Key).GetDirectoryGeneration()
+	}
 	for _, record := range records {
 		mutation := proto.CloneOf(record.Mutation)
-		mutation.Key, mutation.Fence, mutation.DirectoryGeneration = destination.Key.Encode(), destination.Fence, generation
-		mutation.Inode.Name, mutation.Inode.FileId = cmp.Or(destination.Spelling, mutation.GetInode().GetName()), newID
-		rewrites = append(rewrites, oplog.Rewrite{Record: record, Mutation: mutation})
+		if mutation.Key = destination.Key.Encode(); namespace.IsDirectory(mutation.GetInode()) {
+			mutation.Fence, mutation.Inode.Name = destination.Fence, cmp.Or(destination.Spelling, mutation.GetInode().GetName())
+		}
+		rewrite := oplog.Rewrite{Record: record, Mutation: mutation}
+		if _, isMember := record.SetID(); isMember { // a file that follows a removal keeps its name
+			rewrite.DocumentDirectory, rewrite.FeedPosition = record.DocumentDirectory, record.FeedPosition
+		}
+		rewrites = append(rewrites, rewrite)
 	}
-	return r.appendContentRewrites(rewrites, records[0].Mutation.GetInode().GetFileId(), newID, destination.Key,
-		r.sets.FindDocumentRoot(destination.Key.DirectoryID))
+	return r.appendDirectoryRewrites(rewrites, generation, r.sets.FindDocumentRoot(destination.Key.DirectoryID))
+}
+
+// appendDirectoryRewrites derives the IDs of the directories in rewrites from their new names, and adds the rewrites of all
+// beneath them. Each name's rewrites are adjacent and in order, and its first directory gets firstGeneration.
+// documentRoot is the name of the document directory above those names, or nil.
+func (r *Rewriter) appendDirectoryRewrites(rewrites []oplog.Rewrite, firstGeneration uint64, documentRoot *api.Key) []oplog.Rewrite {
+	var beneath []oplog.Rewrite
+	var key namespace.Key
+	var generation uint64
+	for index, rewrite := range rewrites {
+		mutation := rewrite.Mutation
+		if next := namespace.DecodeKey(mutation.GetKey()); next != key {
+			key, generation = next, firstGeneration
+		}
+		if rewrite.Record.RemovedDirectoryID != "" {
+			rewrites[index].RemovedDirectoryID = namespace.DeriveDirectoryID(key, generation)
+			generation++
+		} else if namespace.IsDirectory(mutation.GetInode()) {
+			mutation.Inode.FileId, mutation.DirectoryGeneration = namespace.DeriveDirectoryID(key, generation), generation
+		}
+		if rewrite.Record.IsNewDirectory() {
+			beneath = append(beneath, r.listContentRewrites(rewrite.Record.Mutation.GetInode().GetFileId(), mutation.GetInode().GetFileId(), key, documentRoot)...)
+		}
+	}
+	return append(rewrites, beneath...)
 }
 
 // ApplyRewrites also ends the branches that lose their records. They would hide the files of another office's directory with the former ID.
@@ -269,9 +289,9 @@ func (r *Rewriter) FreezeAncestors(record *oplog.Record) {
 	}
 }
 
-// appendContentRewrites adds the rewrites that put all beneath the directory oldID beneath newID, whose name is newKey.
+// listContentRewrites returns the rewrites that put all beneath the directory oldID beneath newID, whose name is newKey.
 // documentRoot is the name of the document directory above newKey, or nil.
-func (r *Rewriter) appendContentRewrites(rewrites []oplog.Rewrite, oldID, newID string, newKey namespace.Key, documentRoot *api.Key) []oplog.Rewrite {
+func (r *Rewriter) listContentRewrites(oldID, newID string, newKey namespace.Key, documentRoot *api.Key) (rewrites []oplog.Rewrite) {
 	if namespace.IsDocumentDirectory(newKey.Name) {
 		documentRoot = newKey.Encode()
 	}
@@ -280,17 +300,13 @@ func (r *Rewriter) appendContentRewrites(rewrites []oplog.Rewrite, oldID, newID 
 		documentDirectory = newKey.Encode()
 	}
 	for _, record := range r.log.ListRecordsIn(oldID) {
-		key, mutation := namespace.Key{DirectoryID: newID, Name: record.Key().Name}, proto.CloneOf(record.Mutation)
-		if mutation.Key, mutation.Fence, mutation.DocumentRoot = key.Encode(), 0, documentRoot; namespace.IsDirectory(mutation.GetInode()) {
-			mutation.Inode.FileId, mutation.DirectoryGeneration = namespace.DeriveDirectoryID(key, 0), 0
-		}
-		if rewrites = append(rewrites, oplog.Rewrite{
+		mutation := proto.CloneOf(record.Mutation)
+		mutation.Key, mutation.Fence, mutation.DocumentRoot = namespace.Key{DirectoryID: newID, Name: record.Key().Name}.Encode(), 0, documentRoot
+		rewrites = append(rewrites, oplog.Rewrite{
 			Record: record, Mutation: mutation, DocumentDirectory: documentDirectory, FeedPosition: r.hub.GetShard(newID).Cursor(),
-		}); record.IsNewDirectory() {
-			rewrites = r.appendContentRewrites(rewrites, record.Mutation.GetInode().GetFileId(), mutation.GetInode().GetFileId(), key, documentRoot)
-		}
+		})
 	}
-	return rewrites
+	return r.appendDirectoryRewrites(rewrites, 0, documentRoot)
 }
 
 // needsThirdShard reports whether rewrites would spread a group over more shards than the hub can commit on.

@@ -7,6 +7,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/invariants"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/call"
@@ -125,6 +126,9 @@ func (l *Locker) LockNames(op *call.Operation, names ...*call.Name) error {
 			}
 			if op.IsDryRun {
 				return l.finishDryRun(op, names)
+			}
+			if invariants.Enabled {
+				l.noteLockedState(op, names)
 			}
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/invariants"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/content"
@@ -119,6 +120,9 @@ func (r *Runner) runLocked(caller filesystem.Caller, user *api.User, body func(*
 	}
 	if call.IsRefusal(err) || errors.Is(err, filesystem.ErrCutOff) || errors.Is(err, content.ErrNoSpace) {
 		r.policy.NoteRefusedStep(op)
+	}
+	if invariants.Enabled {
+		r.locker.CheckRefusal(op, err)
 	}
 	return err
 }

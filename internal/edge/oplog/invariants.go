@@ -1,0 +1,46 @@
+package oplog
+
+import (
+	"leasefs/internal/core/invariants"
+	"leasefs/internal/core/namespace"
+)
+
+// maxCheckedRecords bounds the log in which checkAcyclic searches, because it may visit every dependency.
+const maxCheckedRecords = 256
+
+// checkCommitted precedes the removal of prefix. Only the hub's answer to a frozen group ends an acknowledged change.
+func checkCommitted(prefix *Group) {
+	if invariants.Enabled && prefix.Records[0].group.OperationID == "" {
+		invariants.Failf("the record of %q leaves the log, but its group has no operation ID", prefix.Records[0].Key())
+	}
+}
+
+// checkDroppable precedes the removal of record by a rewrite.
+func (l *Log) checkDroppable(record *Record) {
+	inode := record.Mutation.GetInode()
+	if invariants.Enabled && (!namespace.IsDirectory(inode) || len(l.ListRecordsIn(inode.GetFileId())) > 0) {
+		invariants.Failf("a rewrite drops the record of %q, which is not that of a directory without records", record.Key())
+	}
+}
+
+// checkAcyclic follows a change that may have added dependencies of changed, or on it.
+func (l *Log) checkAcyclic(changed *Group) {
+	if !invariants.Enabled || l.Len() > maxCheckedRecords {
+		return
+	}
+	isFinished := map[*Group]bool{} // false while the search is beneath the group
+	var visit func(*Group)
+	visit = func(group *Group) {
+		if wasFinished, isVisited := isFinished[group]; isVisited && !wasFinished {
+			invariants.Failf("the group of %q with sequence %d waits for itself", group.Records[0].Key(), group.Records[0].Mutation.GetSequence())
+		} else if isVisited || group.IsClaimed() {
+			return
+		}
+		isFinished[group] = false
+		for _, predecessor := range l.ListPredecessors(group) {
+			visit(predecessor)
+		}
+		isFinished[group] = true
+	}
+	visit(changed)
+}
