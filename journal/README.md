@@ -54,6 +54,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 
 - [Case-insensitive names under a case-sensitive kernel](case-insensitive-names.md)
 - [Renaming and removing a new directory in an outage](directories-in-an-outage.md)
+- [Removing a directory that the hub has not seen](removal-of-unsent-directories.md)
 - [A directory that moves above expired leases](moved-directories.md)
 - [Two-phase transactions between shards](cross-shard-transactions.md)
 - [A history that follows the file](history-across-renames.md)
@@ -184,6 +185,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 
 - [The seeded simulation](simulation.md) †
 - [The last findings of the simulation](rare-simulation-findings.md)
+- [Checks of invariants](invariant-checks.md)
 - [The fault test, and what it found](fault-test.md)
 - [Tracing the last failures under real faults](real-fault-traces.md)
 - [The last failures of the uncooperative editors, and a review of their checks](rare-failures.md)
