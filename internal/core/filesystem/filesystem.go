@@ -197,6 +197,9 @@ type OpenCalls interface {
 	Create(caller Caller, parent NodeID, name string, mode uint32, flags OpenFlags) (Attributes, OpenResult, error)
 	// Open returns ErrStale if the name now leads to another node or revision; a new Lookup and Open then succeed.
 	Open(caller Caller, node NodeID, flags OpenFlags) (OpenResult, error)
+	// NoteRefusedOpen follows an open that the adapter has refused with cause, although the caller has permission. After any such
+	// failure of a database's open, read or lock, the caller's deletion or truncation of it returns ErrPermission until it has read it.
+	NoteRefusedOpen(caller Caller, node NodeID, flags OpenFlags, cause error)
 	// LockRange precedes each byte-range lock through handle, which the adapter arbitrates within the office. It blocks until the office has
 	// the lease of the file's set, or returns a BusyError or ErrCutOff. It returns ErrStale if another office has replaced the handle's version.
 	LockRange(caller Caller, handle HandleID) (RangeLock, error)
@@ -219,8 +222,8 @@ type HandleCalls interface {
 	// FlushInherited is Flush for a close by a process other than the one that opened the file. If the save replaces a version,
 	// it calls isHeldByOpener, which reports whether that one still has a descriptor of the handle.
 	FlushInherited(handle HandleID, isHeldByOpener func() bool) error
-	// FinishClose follows a Flush by the local process that opened the file. If that save would not yet survive a failover
-	// as a version, it calls isLastClose, which reports whether that process, and for an empty file its descendants too,
+	// FinishClose follows a local process's Flush or FlushInherited. If that save would not yet survive a failover
+	// as a version, it calls isLastClose, which reports whether the opener, and for an empty file the processes that inherit from it too,
 	// have no descriptor of the handle left. It also follows Samba's Flush, which is always the last, so that no failover restores that handle's lock.
 	FinishClose(handle HandleID, isLastClose func() bool) error
 	// Fsync makes the writes durable and publishes a version.

@@ -47,6 +47,8 @@ func (a *adapter) Open(cancel <-chan struct{}, in *gofuse.OpenIn, out *gofuse.Op
 	releaseMachine, err := a.sharedMemories.admitMachine(origin, origin.node)
 	if err == nil {
 		result, err = a.openWithPromptRetry(origin, flags)
+	} else {
+		a.fileSystem.NoteRefusedOpen(origin.caller, origin.node, flags, err)
 	}
 	if flags.Write {
 		defer func() { a.caches.prepareRepeatedOpen(origin, err) }()
@@ -210,7 +212,11 @@ func (a *adapter) Flush(cancel <-chan struct{}, in *gofuse.FlushIn) gofuse.Statu
 	}
 	a.files.forgetSambaWriter(origin.node, file)
 	if file.isWritable && file.samba == nil && !procinfo.IsThreadOf(origin.threadID, file.openerProcessID) {
-		return a.errnos.convertError(origin, a.fileSystem.FlushInherited(file.handle, func() bool { return a.files.isHeldByOpener(origin, file) }))
+		err := a.fileSystem.FlushInherited(file.handle, func() bool { return a.files.isHeldByOpener(origin, file) })
+		if err == nil {
+			err = a.fileSystem.FinishClose(file.handle, func() bool { return a.files.isLastCloseOfEmptyFile(origin, file) })
+		}
+		return a.errnos.convertError(origin, err)
 	}
 	err := a.fileSystem.Flush(file.handle)
 	if err == nil && file.isWritable && origin.isSamba == (file.samba != nil) {

@@ -110,6 +110,11 @@ func (a *AttributeEditor) truncate(caller filesystem.Caller, id filesystem.NodeI
 		if err != nil {
 			return err
 		}
+		if size < truncated.GetAttributes().Size && truncated.Link() == nodes.LinkCurrent {
+			if err := a.saver.CheckReplacement(caller, truncated.Key()); err != nil {
+				return err
+			}
+		}
 		// open(2) with O_TRUNC sends no handle, and must not publish the empty file.
 		index := slices.IndexFunc(opens.ListWriters(truncated), func(writer *opens.Handle) bool {
 			return writer.ID() == handleID || handleID == 0 && writer.UID() == caller.UID && writer.Client() == caller.Client && writer.FlushTime() == 0

@@ -86,11 +86,12 @@ func NewOpener(
 func (o *Opener) Create(
 	caller filesystem.Caller, parent filesystem.NodeID, spelling string, mode uint32, flags filesystem.OpenFlags,
 ) (attributes filesystem.Attributes, result filesystem.OpenResult, err error) {
-	err = o.runner.RunChange(caller, func(op *call.Operation) error {
+	err = o.runner.RunChange(caller, func(op *call.Operation) (err error) {
 		name, err := o.resolver.ResolveName(op, parent, spelling, call.IntentOpen)
 		if err != nil {
 			return err
 		}
+		defer func() { o.markers.NoteOpenResult(caller, name.Key, flags, err) }()
 		if flags.Exclusive && o.tree.GetLiveInode(name.Key) != nil && o.hub.GetShard(name.Key.DirectoryID).IsCatalogFresh() {
 			return filesystem.ErrExists
 		}
@@ -119,6 +120,7 @@ func (o *Opener) Create(
 		if err != nil {
 			return err
 		}
+		o.markers.ForgetUnreadDatabase(caller, name.Key)
 		o.ordering.BeginCriticalSection(op.UID, name)
 		o.judge.KeepInterruptedDocument(op, name)
 		opened := o.nodes.NewNode(o.NewInode(op, api.Kind_KIND_FILE, spelling, mode))
@@ -161,11 +163,13 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 	if !flags.Write && !flags.Truncate {
 		err = o.runner.Run(caller, func(op *call.Operation) (err error) {
 			result, err = o.openForReading(op, id)
+			o.noteOpenResult(caller, id, flags, err)
 			return err
 		})
 		return result, err
 	}
-	err = o.runner.RunChange(caller, func(op *call.Operation) error {
+	err = o.runner.RunChange(caller, func(op *call.Operation) (err error) {
+		defer func() { o.noteOpenResult(caller, id, flags, err) }()
 		if err := o.resolver.PreloadNodeObservedVersions(op, id); err != nil {
 			return err
 		}
@@ -173,6 +177,11 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 		requested, err := o.nodes.GetNode(id)
 		if err != nil {
 			return err
+		}
+		if flags.Truncate {
+			if err := o.markers.CheckReplacement(caller, requested.Key()); err != nil {
+				return err
+			}
 		}
 		o.prefetcher.NoteOpenStart(op, requested)
 		requestedKey, requestedSpelling := requested.Key(), requested.Inode().GetName()
@@ -204,6 +213,17 @@ func (o *Opener) Open(caller filesystem.Caller, id filesystem.NodeID, flags file
 	return result, err
 }
 
+// NoteRefusedOpen implements filesystem.FileSystem.
+func (o *Opener) NoteRefusedOpen(caller filesystem.Caller, id filesystem.NodeID, flags filesystem.OpenFlags, cause error) {
+	o.monitor.Run(func() { o.noteOpenResult(caller, id, flags, cause) })
+}
+
+func (o *Opener) noteOpenResult(caller filesystem.Caller, id filesystem.NodeID, flags filesystem.OpenFlags, err error) {
+	if file := o.nodes.Find(id); file != nil && file.Link() != nodes.LinkHistoric {
+		o.markers.NoteOpenResult(caller, file.Key(), flags, err)
+	}
+}
+
 func (o *Opener) openForReading(op *call.Operation, id filesystem.NodeID) (result filesystem.OpenResult, err error) {
 	if err := o.resolver.PrepareReadOpen(op, id); err != nil {
 		return result, err
@@ -227,7 +247,7 @@ func (o *Opener) openForReading(op *call.Operation, id filesystem.NodeID) (resul
 	o.sets.NoteMemberRead(op, opened)
 	reader := o.newHandle(op, opened, nil)
 	result.Handle = reader.ID()
-	result.NeedsDirectIO = o.judge.TrackReader(op, reader)
+	result.NeedsDirectIO = o.judge.TrackReader(op, reader) || o.markers.IsUnreadDatabase(op.Caller, opened.Key()) // the kernel's cache would hide its reads
 	return result, nil
 }
 

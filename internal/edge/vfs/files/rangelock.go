@@ -19,11 +19,12 @@ import (
 
 // LockRange implements filesystem.FileSystem.
 func (o *Opener) LockRange(caller filesystem.Caller, id filesystem.HandleID) (result filesystem.RangeLock, err error) {
-	err = o.runner.RunChange(caller, func(op *call.Operation) error {
+	err = o.runner.RunChange(caller, func(op *call.Operation) (err error) {
 		locker := o.opens.Get(id)
 		if locker == nil || locker.Node().Link() == nodes.LinkHistoric {
 			return nil // a computed file or an earlier version has no writer
 		}
+		defer func() { o.markers.NoteLockResult(locker, err) }()
 		if err := o.checkDatabaseVersion(locker); err != nil {
 			return err
 		}

@@ -150,6 +150,9 @@ func (o *Operations) Unlink(caller filesystem.Caller, parent filesystem.NodeID, 
 			err = checkRemovable(o.tree.GetLiveInode(name.Key))
 		}
 		if err == nil {
+			err = o.saver.CheckReplacement(caller, name.Key)
+		}
+		if err == nil {
 			err = o.locker.LockForChange(op, name)
 		}
 		if err == nil {

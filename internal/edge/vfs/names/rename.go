@@ -94,6 +94,11 @@ func (r *Renamer) Rename(
 			}
 			return r.mover.MoveDirectory(op, source, destination, noReplace)
 		case api.Kind_KIND_FILE:
+			if source.Key != destination.Key {
+				if err := r.markers.CheckReplacement(caller, destination.Key); err != nil {
+					return err
+				}
+			}
 			destination.Intent, destination.Source = call.IntentPlaceFile, source.Key
 			r.policy.NoteRenameAttempt(op.UID, source.Key, destination.Key)
 		}

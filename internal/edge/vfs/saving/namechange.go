@@ -150,6 +150,11 @@ func (s *Saver) OrphanWriters(ended *edits.Session) {
 	}
 }
 
+// CheckReplacement precedes the deletion or truncation of the file at key.
+func (s *Saver) CheckReplacement(caller filesystem.Caller, key namespace.Key) error {
+	return s.markers.CheckReplacement(caller, key)
+}
+
 // DisplaceName detaches the file that op is about to remove from a name, or to overwrite if isReplacing is set.
 // Later saves through its handles become a conflict copy, unless their own client has discarded the file: a
 // program that unlinks its scratch file, or Samba, which deletes a file before it closes it.

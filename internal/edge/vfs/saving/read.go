@@ -11,7 +11,8 @@ import (
 
 // Read implements filesystem.FileSystem.
 func (s *Saver) Read(id filesystem.HandleID, buffer []byte, offset int64) (count int, err error) {
-	err = s.runner.RunOnHandle(id, func(reader *opens.Handle) error {
+	err = s.runner.RunOnHandle(id, func(reader *opens.Handle) (err error) {
+		defer func() { s.markers.NoteReadResult(reader, offset, count, err) }()
 		if err := s.flushes.CheckGuardedRead(reader, offset); err != nil {
 			return err
 		}

@@ -117,6 +117,11 @@ func (c *Calls) forgetNode(id filesystem.NodeID) {
 	}
 }
 
+// NoteRefusedOpen implements filesystem.FileSystem.
+func (c *Calls) NoteRefusedOpen(caller filesystem.Caller, id filesystem.NodeID, flags filesystem.OpenFlags, cause error) {
+	c.opener.NoteRefusedOpen(caller, id, flags, cause)
+}
+
 // LockRange implements filesystem.FileSystem. A lock on a log is a hold. Any other handle of a participant has one already.
 func (c *Calls) LockRange(caller filesystem.Caller, handle filesystem.HandleID) (filesystem.RangeLock, error) {
 	log, err := c.checkHandle(handle)

@@ -1,6 +1,9 @@
 package records
 
 import (
+	"slices"
+
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/replica"
@@ -50,6 +53,9 @@ func (f *Flushes) CheckGuardedRead(reader *opens.Handle, offset int64) error {
 			return err
 		}
 	}
+	if err := f.checkFailedLog(reader); err != nil {
+		return err
+	}
 	if workingcopy.Get(reader.Node()).NoteSharedRead(reader); getResumeState(reader).guard == GuardAllAccess {
 		return f.markers.reportDiscardedSave(WriterKey{reader.Node().Key(), reader.UID()})
 	}
@@ -60,6 +66,29 @@ func (f *Flushes) CheckGuardedRead(reader *opens.Handle, offset int64) error {
 		}
 	}
 	return nil
+}
+
+// checkFailedLog refuses the recovery of a write-ahead log whose save has failed, since that would find a transaction which is about to be
+// discarded. A connection recovers the log unless an earlier one has kept its index, which lacks that transaction.
+func (f *Flushes) checkFailedLog(reader *opens.Handle) error {
+	working := workingcopy.Get(reader.Node())
+	if working.Failure() == nil {
+		return nil
+	}
+	database, isJournal := namespace.GetDatabaseKey(reader.Node().Key())
+	if !isJournal || reader.Node().Key() != namespace.GetWriteAheadLogKey(database) {
+		return nil
+	}
+	isEarlier := func(h *opens.Handle) bool {
+		return slices.ContainsFunc(working.UnsavedWriters(), func(writer *opens.Handle) bool { return uint64(h.ID()) <= writer.LastIDAtChange() })
+	}
+	if isEarlier(reader) || slices.ContainsFunc(namespace.ListJournalNames(database.Name), func(name string) bool {
+		index := f.nodes.GetLinked(namespace.Key{DirectoryID: database.DirectoryID, Name: name})
+		return namespace.IsSharedMemoryName(name) && index != nil && slices.ContainsFunc(opens.ListWriters(index), isEarlier)
+	}) {
+		return nil
+	}
+	return working.Failure().Cause()
 }
 
 // CheckGuardedChange precedes a write at offset, or a change of the size with an offset of 0.

@@ -87,8 +87,13 @@ func (m *Markers) SelectResumeGuard(op *call.Operation, key namespace.Key, flags
 
 // isDatabase reports whether a transaction has made the last version of key, or a journal lies beside it.
 func (m *Markers) isDatabase(key namespace.Key) bool {
-	return m.tree.GetLiveInode(key).GetJournalId() != "" || slices.ContainsFunc(namespace.ListJournalNames(key.Name), func(name string) bool {
-		return m.tree.GetLiveInode(namespace.Key{DirectoryID: key.DirectoryID, Name: name}) != nil
+	return m.tree.GetLiveInode(key).GetJournalId() != "" || len(m.listJournals(key)) > 0
+}
+
+// listJournals returns the names of the journals that lie beside database.
+func (m *Markers) listJournals(database namespace.Key) []string {
+	return slices.DeleteFunc(namespace.ListJournalNames(database.Name), func(name string) bool {
+		return m.tree.GetLiveInode(namespace.Key{DirectoryID: database.DirectoryID, Name: name}) == nil
 	})
 }
 

@@ -34,7 +34,7 @@ const (
 	resumeTimeout = 2 * time.Minute
 )
 
-// Markers has the write markers, and the saves that have been discarded.
+// Markers has the write markers, the saves that have been discarded, and the databases that clients have failed to read.
 type Markers struct {
 	config      *host.Config
 	primaryTerm replica.PrimaryTerm
@@ -50,6 +50,8 @@ type Markers struct {
 	guardEndTimes  *simplelru.LRU[WriterKey, time.Duration]
 	discardedSaves *simplelru.LRU[WriterKey, *discardedSave]
 	abandonedNodes map[WriterKey]*nodes.Node // have the marker of a disconnected client, and are still open
+
+	unreadDatabases *simplelru.LRU[clientDatabase, *unreadDatabase]
 }
 
 // NewMarkers returns a Markers with its collaborators.
@@ -57,9 +59,10 @@ func NewMarkers(
 	config *host.Config, primaryTerm replica.PrimaryTerm, monitor *monitor.Monitor, nodeTable *nodes.Table, opens *opens.Table,
 	tree *tree.Tree, edits *edits.Table, checkpoints *Checkpoints,
 ) *Markers {
+	unreadDatabases, _ := simplelru.NewLRU[clientDatabase, *unreadDatabase](maxUnreadDatabases, nil) // fails only for a size below 1
 	return &Markers{
 		config: config, primaryTerm: primaryTerm, monitor: monitor, nodes: nodeTable, opens: opens, tree: tree, edits: edits,
-		checkpoints: checkpoints, abandonedNodes: map[WriterKey]*nodes.Node{},
+		checkpoints: checkpoints, abandonedNodes: map[WriterKey]*nodes.Node{}, unreadDatabases: unreadDatabases,
 	}
 }
 
