@@ -33,6 +33,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Edit sessions as a state machine](edit-session-state-machine.md) †
 - [Acknowledged calls are final](acknowledged-calls.md)
 - [Saves that fail or are interrupted](failed-saves.md)
+- [A refusal is not a crash](refusals.md)
+- [A program cannot replace a database that it failed to open](unread-databases.md)
 - [What a rejected commit group keeps](rejected-groups.md)
 - [A guess about a backup only admits the call](backup-guess.md)
 - [Application profiles](application-profiles.md)
