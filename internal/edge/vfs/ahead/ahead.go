@@ -105,7 +105,11 @@ func (p *Planner) BeginStep(op *call.Operation, name *call.Name) error {
 		return nil
 	}
 	next := step{key: key, path: []namespace.Key{key}}
-	switch inode := p.tree.GetLiveInode(key); {
+	inode := p.tree.GetLiveInode(key)
+	if inode != nil && !namespace.IsDirectory(inode) {
+		next.inodeNumber = computeInodeNumber(inode)
+	}
+	switch {
 	case inode == nil:
 		next.kind = stepCreation
 	case namespace.IsDirectory(inode) && name.Intent == call.IntentAttributes:
@@ -207,7 +211,7 @@ func (p *Planner) addStep(op *call.Operation, name *call.Name, next step) {
 	if next.isMiss && !isRepeated {
 		if p.refreshLeases(b); next.kind == stepCreation {
 			p.requestFilledDirectory(b, next.key.Directory())
-		} else {
+		} else if !b.restartOrderedWalk() {
 			b.restartWalk()
 		}
 	}

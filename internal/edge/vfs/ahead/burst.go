@@ -50,7 +50,8 @@ type step struct {
 	path   []namespace.Key
 	isMiss bool // the call has to ask the hub
 	// contentID is that of a file that is opened for reading and writing.
-	contentID string
+	contentID   string
+	inodeNumber uint64 // of an existing file, or else 0
 }
 
 // burst is the steps of one client that follow each other closely. It reads no clock.
@@ -67,6 +68,7 @@ type burst struct {
 	isUsed    map[namespace.Key]bool
 	usedCount int
 	scope     scope
+	order     *inodeOrder
 
 	// held has the leases that the burst has taken and not used, and requestedCount the cost of those that it is asking for.
 	held                      map[namespace.Key]*heldLease
@@ -96,7 +98,7 @@ type scope struct {
 func newBurst(user *api.User) *burst {
 	return &burst{
 		user: user, isUsed: map[namespace.Key]bool{}, held: map[namespace.Key]*heldLease{}, recalledCounts: map[string]int{},
-		scope: scope{children: map[string]string{}},
+		scope: scope{children: map[string]string{}}, order: &inodeOrder{},
 	}
 }
 
@@ -124,6 +126,7 @@ func (b *burst) addStep(next step, now time.Duration) {
 			clear(b.isUsed)
 		}
 		b.isUsed[next.key], b.usedCount, b.progressTime = true, b.usedCount+1, now
+		b.order = b.order.followSteps(next)
 	}
 	if b.dropLease(next.key); next.kind == stepDirectoryRemoval {
 		b.dropLease(next.path[0])

@@ -27,6 +27,9 @@ type walk struct {
 	serial       int // rises with each restart
 	isRunning    bool
 	requestCount int
+	// If order is set, the walk instead visits its files after lastNumber.
+	order      *inodeOrder
+	lastNumber uint64
 }
 
 // walkPosition is a directory, and the name after which the walk continues there.
@@ -40,6 +43,7 @@ func (b *burst) restartWalk() {
 	path, w := b.lastMiss.path, &b.walk
 	top := b.scope.findTop(path)
 	w.pending, w.isVisited, w.scanCount, w.serial = nil, map[string]bool{}, 0, w.serial+1
+	w.order = nil
 	var wrapped []walkPosition
 	for index, key := range path[:max(top, 0)+1] {
 		if w.isVisited[key.DirectoryID] = true; key.Name == "" && b.lastMiss.kind == stepDirectoryRemoval {
@@ -64,7 +68,11 @@ func (p *Planner) continueWalk(b *burst) {
 		b.walk.isRunning = true
 		p.monitor.Spawn(func() {
 			for canWalk(b) && !p.monitor.IsClosed() {
-				p.visitPage(b)
+				if b.walk.order != nil {
+					p.visitOrderedFiles(b)
+				} else {
+					p.visitPage(b)
+				}
 			}
 			b.walk.isRunning = false
 		})
@@ -72,7 +80,8 @@ func (p *Planner) continueWalk(b *burst) {
 }
 
 func canWalk(b *burst) bool {
-	return b.isActive && len(b.walk.pending) > 0 && b.walk.scanCount < maxScanCount && b.walk.requestCount < maxRequestCount && b.getBudget() > pageLength/2
+	hasNames := len(b.walk.pending) > 0 || b.walk.order != nil && (!b.walk.order.isLoaded || len(b.walk.listOrderedFiles()) > 0)
+	return b.isActive && hasNames && b.walk.scanCount < maxScanCount && b.walk.requestCount < maxRequestCount && b.getBudget() > pageLength/2
 }
 
 // visitPage blocks while it reads the next entries of the walk, and asks for their leases in the background.
@@ -102,7 +111,7 @@ func (p *Planner) visitPage(b *burst) {
 		if existingCount++; namespace.IsDirectory(inode) && position.descends && !w.isVisited[inode.GetFileId()] && (!b.isUsed[key] || !b.scope.removesTree) {
 			w.isVisited[inode.GetFileId()], next = true, append(next, walkPosition{namespace.Key{DirectoryID: inode.GetFileId()}, true})
 		}
-		if b.scope.includes(entry) && !b.isUsed[key] && p.canRequest(key) && !p.config.Patterns.IsMutex(key.Name) && !namespace.IsJournalName(key.Name) {
+		if b.scope.includes(entry) && p.isNeeded(b, key) {
 			batch.Names, byteCount = append(batch.Names, key.Name), byteCount+proto.Size(entry)
 		}
 	}
@@ -118,6 +127,11 @@ func (p *Planner) visitPage(b *burst) {
 		w.scanCount = 0
 		p.startRequest(b, batch, directoryCost)
 	}
+}
+
+// isNeeded reports whether b should ask for key, a name in its scope.
+func (p *Planner) isNeeded(b *burst, key namespace.Key) bool {
+	return !b.isUsed[key] && p.canRequest(key) && !p.config.Patterns.IsMutex(key.Name) && !namespace.IsJournalName(key.Name)
 }
 
 // readPage blocks. It returns the entries after the first of positions. If that is not listed, it lists the next directories too.
