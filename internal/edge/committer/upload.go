@@ -22,6 +22,8 @@ const (
 	maxSmallDraftBytes = 64 << 10
 	// A batch is the drafts that are uploaded concurrently.
 	maxBatchBytes, maxBatchDrafts = 16 << 20, 128
+	// segmentBlockBytes is the unit of api.SegmentRef.BlockCount.
+	segmentBlockBytes = 4096
 )
 
 // Config holds the collaborators of the functions that block.
@@ -86,18 +88,39 @@ func UploadDrafts(config Config, records []*oplog.Record, mutations []*api.Mutat
 	return nil
 }
 
-// splitBatches divides indexes of records by maxBatchBytes and maxBatchDrafts.
-func splitBatches(records []*oplog.Record, indexes []int) (batches [][]int) {
-	var byteCount uint64
-	for _, index := range indexes {
-		size := records[index].Draft.GetSize()
-		if last := len(batches) - 1; last >= 0 && len(batches[last]) < maxBatchDrafts && byteCount+size <= maxBatchBytes {
-			batches[last], byteCount = append(batches[last], index), byteCount+size
-		} else {
-			batches, byteCount = append(batches, []int{index}), size
+// splitBatches divides indexes of records by maxBatchBytes and maxBatchDrafts. uploaded has the last draft of each lineage
+// that an earlier batch has stored, and gets those of these batches.
+func splitBatches(records []*oplog.Record, indexes []int, uploaded map[string]*api.Draft) (batches [][]int) {
+	for len(indexes) > 0 {
+		draftCount := 0
+		for byteCount := uint64(0); draftCount < min(len(indexes), maxBatchDrafts); draftCount++ {
+			draft := records[indexes[draftCount]].Draft
+			if byteCount += countNewBytes(draft, uploaded[draft.GetLineageId()]); byteCount > maxBatchBytes && draftCount > 0 {
+				break
+			}
 		}
+		for _, index := range indexes[:draftCount] {
+			uploaded[records[index].Draft.GetLineageId()] = records[index].Draft
+		}
+		batches, indexes = append(batches, indexes[:draftCount]), indexes[draftCount:]
 	}
 	return batches
+}
+
+// countNewBytes estimates what has been written to draft since earlier, a draft of its lineage or nil. Segments only grow.
+func countNewBytes(draft, earlier *api.Draft) uint64 {
+	if len(earlier.GetSegments()) == 0 {
+		return draft.GetSize()
+	}
+	earlierCounts := map[string]uint64{}
+	for _, segment := range earlier.GetSegments() {
+		earlierCounts[segment.GetId()] = segment.GetBlockCount()
+	}
+	var blockCount uint64
+	for _, segment := range draft.GetSegments() {
+		blockCount += segment.GetBlockCount() - min(earlierCounts[segment.GetId()], segment.GetBlockCount())
+	}
+	return min(blockCount*segmentBlockBytes, draft.GetSize())
 }
 
 // planBatches divides the indexes of the records that are files. Drafts of one lineage share their bytes. Its later versions
@@ -125,5 +148,10 @@ func planBatches(records []*oplog.Record) [][]int {
 	if len(concurrent) < 2 {
 		concurrent, sequential = nil, slices.Sorted(slices.Values(slices.Concat(concurrent, sequential)))
 	}
-	return slices.Concat(splitBatches(records, concurrent), slices.Collect(slices.Chunk(sequential, 1)), splitBatches(records, laterVersions))
+	uploaded := map[string]*api.Draft{}
+	batches := splitBatches(records, concurrent, uploaded)
+	for _, index := range sequential {
+		batches = append(batches, splitBatches(records, []int{index}, uploaded)...)
+	}
+	return append(batches, splitBatches(records, laterVersions, uploaded)...)
 }

@@ -54,6 +54,23 @@ func TestLaterVersionsShareRoundTripsAfterTheFirst(t *testing.T) {
 	}
 }
 
+func TestSmallChangesOfALargeFileShareRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, err := sched.NewSystem()
+		require.NoError(t, err)
+		var records []*oplog.Record
+		var mutations []*api.Mutation
+		for index := range uint64(101) {
+			save := &api.Mutation{Inode: &api.Inode{Kind: api.Kind_KIND_FILE}}
+			draft := &api.Draft{LineageId: "log", Size: 200 << 20, Segments: []*api.SegmentRef{{Id: "first", BlockCount: 50_000}, {Id: "second", BlockCount: 2 * index}}}
+			records, mutations = append(records, &oplog.Record{Mutation: save, Draft: draft}), append(mutations, save)
+		}
+		startTime := time.Now()
+		require.NoError(t, committer.UploadDrafts(committer.Config{Scheduler: scheduler, Content: &remoteStore{}}, records, mutations, &content.Transfer{}, nil))
+		require.Equal(t, 3*uploadRoundTrip, time.Since(startTime))
+	})
+}
+
 // reportingStore reports each draft as unsent, and then whether it is awaited after uploadRoundTrip.
 type reportingStore struct {
 	content.Store
