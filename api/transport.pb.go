@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Lane selects the queue of a request and of its response.
+type CallPart_Lane int32
+
+const (
+	CallPart_ORDINARY   CallPart_Lane = 0
+	CallPart_URGENT     CallPart_Lane = 1 // precedes the others
+	CallPart_BACKGROUND CallPart_Lane = 2 // shares the link equally with ORDINARY
+)
+
+// Enum value maps for CallPart_Lane.
+var (
+	CallPart_Lane_name = map[int32]string{
+		0: "ORDINARY",
+		1: "URGENT",
+		2: "BACKGROUND",
+	}
+	CallPart_Lane_value = map[string]int32{
+		"ORDINARY":   0,
+		"URGENT":     1,
+		"BACKGROUND": 2,
+	}
+)
+
+func (x CallPart_Lane) Enum() *CallPart_Lane {
+	p := new(CallPart_Lane)
+	*p = x
+	return p
+}
+
+func (x CallPart_Lane) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallPart_Lane) Descriptor() protoreflect.EnumDescriptor {
+	return file_transport_proto_enumTypes[0].Descriptor()
+}
+
+func (CallPart_Lane) Type() protoreflect.EnumType {
+	return &file_transport_proto_enumTypes[0]
+}
+
+func (x CallPart_Lane) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallPart_Lane.Descriptor instead.
+func (CallPart_Lane) EnumDescriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type ProbeMessage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Degraded       bool                   `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`                                    // from a hub node that is leaving or is cut off from the others; its filers should move
@@ -150,6 +200,8 @@ type CallPart struct {
 	HasMore       bool                   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`       // response: a later part continues the payload
 	ErrorCode     uint32                 `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // response: a gRPC status
 	ErrorMessage  string                 `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	Lane          CallPart_Lane          `protobuf:"varint,7,opt,name=lane,proto3,enum=leasefs.CallPart_Lane" json:"lane,omitempty"`
+	IsAbandoned   bool                   `protobuf:"varint,8,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"` // instead of a request: the caller no longer waits for the response to id, so the server drops it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +278,20 @@ func (x *CallPart) GetErrorMessage() string {
 	return ""
 }
 
+func (x *CallPart) GetLane() CallPart_Lane {
+	if x != nil {
+		return x.Lane
+	}
+	return CallPart_ORDINARY
+}
+
+func (x *CallPart) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
@@ -241,7 +307,7 @@ const file_transport_proto_rawDesc = "" +
 	"\tlost_node\x18\f \x01(\tR\blostNode\x12\x16\n" +
 	"\x06region\x18\r \x01(\tR\x06region\"4\n" +
 	"\tCallBatch\x12'\n" +
-	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xab\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xac\x02\n" +
 	"\bCallPart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
@@ -249,7 +315,15 @@ const file_transport_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage2E\n" +
+	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\x12*\n" +
+	"\x04lane\x18\a \x01(\x0e2\x16.leasefs.CallPart.LaneR\x04lane\x12!\n" +
+	"\fis_abandoned\x18\b \x01(\bR\visAbandoned\"0\n" +
+	"\x04Lane\x12\f\n" +
+	"\bORDINARY\x10\x00\x12\n" +
+	"\n" +
+	"\x06URGENT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"BACKGROUND\x10\x022E\n" +
 	"\bLiveness\x129\n" +
 	"\x05Probe\x12\x15.leasefs.ProbeMessage\x1a\x15.leasefs.ProbeMessage(\x010\x012E\n" +
 	"\vMultiplexer\x126\n" +
@@ -274,35 +348,38 @@ func file_transport_proto_rawDescGZIP() []byte {
 	return file_transport_proto_rawDescData
 }
 
+var file_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_transport_proto_goTypes = []any{
-	(*ProbeMessage)(nil),    // 0: leasefs.ProbeMessage
-	(*CallBatch)(nil),       // 1: leasefs.CallBatch
-	(*CallPart)(nil),        // 2: leasefs.CallPart
-	(*HubRequest)(nil),      // 3: leasefs.HubRequest
-	(*ForwardRequest)(nil),  // 4: leasefs.ForwardRequest
-	(*PairRequest)(nil),     // 5: leasefs.PairRequest
-	(*HubResponse)(nil),     // 6: leasefs.HubResponse
-	(*ForwardResponse)(nil), // 7: leasefs.ForwardResponse
-	(*PairResponse)(nil),    // 8: leasefs.PairResponse
+	(CallPart_Lane)(0),      // 0: leasefs.CallPart.Lane
+	(*ProbeMessage)(nil),    // 1: leasefs.ProbeMessage
+	(*CallBatch)(nil),       // 2: leasefs.CallBatch
+	(*CallPart)(nil),        // 3: leasefs.CallPart
+	(*HubRequest)(nil),      // 4: leasefs.HubRequest
+	(*ForwardRequest)(nil),  // 5: leasefs.ForwardRequest
+	(*PairRequest)(nil),     // 6: leasefs.PairRequest
+	(*HubResponse)(nil),     // 7: leasefs.HubResponse
+	(*ForwardResponse)(nil), // 8: leasefs.ForwardResponse
+	(*PairResponse)(nil),    // 9: leasefs.PairResponse
 }
 var file_transport_proto_depIdxs = []int32{
-	2, // 0: leasefs.CallBatch.parts:type_name -> leasefs.CallPart
-	0, // 1: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
-	1, // 2: leasefs.Multiplexer.Exchange:input_type -> leasefs.CallBatch
-	3, // 3: leasefs.Control.Call:input_type -> leasefs.HubRequest
-	4, // 4: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
-	5, // 5: leasefs.Partner.Call:input_type -> leasefs.PairRequest
-	0, // 6: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
-	1, // 7: leasefs.Multiplexer.Exchange:output_type -> leasefs.CallBatch
-	6, // 8: leasefs.Control.Call:output_type -> leasefs.HubResponse
-	7, // 9: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
-	8, // 10: leasefs.Partner.Call:output_type -> leasefs.PairResponse
-	6, // [6:11] is the sub-list for method output_type
-	1, // [1:6] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: leasefs.CallBatch.parts:type_name -> leasefs.CallPart
+	0, // 1: leasefs.CallPart.lane:type_name -> leasefs.CallPart.Lane
+	1, // 2: leasefs.Liveness.Probe:input_type -> leasefs.ProbeMessage
+	2, // 3: leasefs.Multiplexer.Exchange:input_type -> leasefs.CallBatch
+	4, // 4: leasefs.Control.Call:input_type -> leasefs.HubRequest
+	5, // 5: leasefs.Forwarding.Call:input_type -> leasefs.ForwardRequest
+	6, // 6: leasefs.Partner.Call:input_type -> leasefs.PairRequest
+	1, // 7: leasefs.Liveness.Probe:output_type -> leasefs.ProbeMessage
+	2, // 8: leasefs.Multiplexer.Exchange:output_type -> leasefs.CallBatch
+	7, // 9: leasefs.Control.Call:output_type -> leasefs.HubResponse
+	8, // 10: leasefs.Forwarding.Call:output_type -> leasefs.ForwardResponse
+	9, // 11: leasefs.Partner.Call:output_type -> leasefs.PairResponse
+	7, // [7:12] is the sub-list for method output_type
+	2, // [2:7] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_transport_proto_init() }
@@ -318,13 +395,14 @@ func file_transport_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transport_proto_rawDesc), len(file_transport_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   5,
 		},
 		GoTypes:           file_transport_proto_goTypes,
 		DependencyIndexes: file_transport_proto_depIdxs,
+		EnumInfos:         file_transport_proto_enumTypes,
 		MessageInfos:      file_transport_proto_msgTypes,
 	}.Build()
 	File_transport_proto = out.File

@@ -92,7 +92,7 @@ func (s *leaseService) checkSessionLocked(c *call, request *api.AcquireRequest) 
 func (s *leaseService) addDirectoryChanges(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entries, isComplete := s.feed.listChangesInLocked(request.Key.DirectoryId, request.FeedCursor)
+	entries, isComplete := s.feed.listChangesInLocked(request)
 	if len(response.Grants) == 1 && isComplete && s.feed.getPositionLocked() >= response.Grants[0].FeedPosition {
 		grant := proto.CloneOf(response.Grants[0])
 		grant.FeedPosition = min(grant.FeedPosition, request.FeedCursor)
@@ -106,7 +106,7 @@ func (s *leaseService) addEarlierChangesLocked(request *api.AcquireRequest, resp
 		return
 	}
 	var isComplete bool
-	if response.Entries, isComplete = s.feed.listChangesInLocked(request.Key.GetDirectoryId(), request.FeedCursor); isComplete {
+	if response.Entries, isComplete = s.feed.listChangesInLocked(request); isComplete {
 		return
 	}
 	response.Grants = slices.Clone(response.Grants)
@@ -118,7 +118,7 @@ func (s *leaseService) addEarlierChangesLocked(request *api.AcquireRequest, resp
 
 // offerUnseenHeadLocked lets the office of request download a head that its catalog lacks during the recall.
 func (s *leaseService) offerUnseenHeadLocked(q *queuedCall, request *api.AcquireRequest) {
-	entries, _ := s.feed.listChangesInLocked(request.Key.DirectoryId, request.FeedCursor)
+	entries, _ := s.feed.listChangesInLocked(request)
 	if index := slices.IndexFunc(entries, func(entry *api.Entry) bool { return entry.Key.Name == request.Key.Name }); index >= 0 {
 		s.recalls.offerContentsLocked(q.name, entries[index].Inode.GetContent())
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,10 +91,11 @@ func (f *feed) readRecentLocked(cursor uint64) *api.WatchResponse {
 	return response
 }
 
-// listChangesInLocked returns the last entry of each name of a directory that has changed after cursor. isComplete is false
-// if they exceed maxGrantChangeBytes, or are no longer in memory.
-func (f *feed) listChangesInLocked(directoryID string, cursor uint64) (entries []*api.Entry, isComplete bool) {
-	count := f.position - min(cursor, f.position)
+// listChangesInLocked returns the last entry of each name in the directory of request that has changed after its cursor. isComplete is false
+// if they exceed maxGrantChangeBytes or the limit of request, or are no longer in memory.
+func (f *feed) listChangesInLocked(request *api.AcquireRequest) (entries []*api.Entry, isComplete bool) {
+	directoryID, count := request.Key.GetDirectoryId(), f.position-min(request.FeedCursor, f.position)
+	maxBytes := int(min(cmp.Or(request.MaxChangeBytes, maxGrantChangeBytes), maxGrantChangeBytes))
 	if count > uint64(len(f.recent)) {
 		return nil, false
 	}
@@ -103,7 +105,7 @@ func (f *feed) listChangesInLocked(directoryID string, cursor uint64) (entries [
 			if entry.Key.GetDirectoryId() != directoryID || isListed[entry.Key.GetName()] {
 				continue
 			}
-			if byteCount += proto.Size(entry); byteCount > maxGrantChangeBytes {
+			if byteCount += proto.Size(entry); byteCount > maxBytes {
 				return nil, false
 			}
 			entries, isListed[entry.Key.GetName()] = append(entries, entry), true

@@ -54,10 +54,29 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 	if request.GetAcquire() != nil || request.GetCommit() != nil || request.GetLookup() != nil {
 		c.path.noteUse()
 	}
-	if request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil {
-		return CallWithTimeout(c.client.Call, request, timeout, multiplexed{}, longPoll{})
+	option := multiplexed{lane: selectLane(request)}
+	switch {
+	case request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil:
+		return CallWithTimeout(c.client.Call, request, timeout, option, longPoll{})
+	case request.GetCommit() != nil:
+		response, err := CallWithTimeout(c.client.Call, acceptOmittedXattrs(request), timeout, option)
+		if err != nil {
+			return nil, err
+		}
+		return response, restoreXattrs(request.GetCommit(), response.GetCommit())
 	}
-	return CallWithTimeout(c.client.Call, request, timeout, multiplexed{})
+	return CallWithTimeout(c.client.Call, request, timeout, option)
+}
+
+// selectLane keeps what decides whether an office is reachable ahead of all else, and a backlog out of the queue of users' calls.
+func selectLane(request *api.HubRequest) api.CallPart_Lane {
+	switch {
+	case request.GetHeartbeat() != nil || request.GetWaitRecalls() != nil || request.GetAnswerRecall() != nil:
+		return api.CallPart_URGENT
+	case request.GetCommit() != nil || request.GetAcquire().GetMaxChangeBytes() != 0:
+		return api.CallPart_BACKGROUND
+	}
+	return api.CallPart_ORDINARY
 }
 
 // refuseOversized answers with INVALID, because a transport error would invite a retry.
@@ -91,7 +110,7 @@ func (s controlService) Call(ctx context.Context, request *api.HubRequest) (*api
 	if err == nil {
 		response := s.handle(GetPeer(ctx).Office, request)
 		if err = s.checkCaller(ctx); err == nil { // a long poll can outlast a revocation
-			return response, nil
+			return omitXattrs(request, response), nil
 		}
 	}
 	return &api.HubResponse{Error: &api.HubError{Code: api.HubError_UNAVAILABLE, Message: err.Error()}}, nil

@@ -19,40 +19,104 @@ const (
 )
 
 // multiplexed marks a call that may share a stream. Its handler sees neither its deadline nor its cancellation.
-type multiplexed struct{ grpc.EmptyCallOption }
+type multiplexed struct {
+	grpc.EmptyCallOption
+	lane api.CallPart_Lane
+}
+
+// findMultiplexed returns the multiplexed among options.
+func findMultiplexed(options []grpc.CallOption) (found multiplexed, isFound bool) {
+	for _, option := range options {
+		if found, isFound = option.(multiplexed); isFound {
+			break
+		}
+	}
+	return found, isFound
+}
+
+const laneCount = api.CallPart_BACKGROUND + 1
 
 // batchQueue holds what one side has yet to send. Its users bound its length.
 type batchQueue struct {
-	mutex       sync.Mutex
-	parts       []*api.CallPart
-	readySignal chan struct{}
+	mutex sync.Mutex
+	lanes [laneCount][]*api.CallPart
+	// remainders has the unsent part of each call, which is in one of lanes.
+	remainders map[uint64]*api.CallPart
+	// ordinaryLeadBytes is what the ordinary lane has sent more than the background lane while both had parts.
+	ordinaryLeadBytes int
+	readySignal       chan struct{}
 }
 
-func newBatchQueue() *batchQueue { return &batchQueue{readySignal: make(chan struct{}, 1)} }
+func newBatchQueue() *batchQueue {
+	return &batchQueue{remainders: map[uint64]*api.CallPart{}, readySignal: make(chan struct{}, 1)}
+}
 
 // push reports false if maxCallsPerConnection parts are already waiting.
 func (q *batchQueue) push(part *api.CallPart) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.parts) >= maxCallsPerConnection {
+	if len(q.remainders) >= maxCallsPerConnection {
 		return false
 	}
-	q.parts = append(q.parts, part)
+	if part.Lane < 0 || part.Lane >= laneCount {
+		part.Lane = api.CallPart_ORDINARY
+	}
+	q.lanes[part.Lane], q.remainders[part.Id] = append(q.lanes[part.Lane], part), part
 	channel.Notify(q.readySignal)
 	return true
 }
 
-// takeBatch moves the remainder of a large payload to the end of the queue.
+// abandonCall reports whether call id has an unsent part. It empties that part, and sets its IsAbandoned.
+func (q *batchQueue) abandonCall(id uint64) (droppedBytes int, isQueued bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	part := q.remainders[id]
+	if part == nil {
+		return 0, false
+	}
+	droppedBytes = len(part.Payload)
+	part.Method, part.Payload, part.IsAbandoned = "", nil, true
+	return droppedBytes, true
+}
+
+// selectLaneLocked returns the lane of the next part. It is empty if all are.
+func (q *batchQueue) selectLaneLocked() api.CallPart_Lane {
+	hasOrdinary, hasBackground := len(q.lanes[api.CallPart_ORDINARY]) > 0, len(q.lanes[api.CallPart_BACKGROUND]) > 0
+	if !hasOrdinary || !hasBackground {
+		q.ordinaryLeadBytes = 0
+	}
+	switch {
+	case len(q.lanes[api.CallPart_URGENT]) > 0:
+		return api.CallPart_URGENT
+	case hasOrdinary && q.ordinaryLeadBytes <= 0:
+		return api.CallPart_ORDINARY
+	}
+	return api.CallPart_BACKGROUND
+}
+
+// takeBatch moves the remainder of a large payload to the end of its lane.
 func (q *batchQueue) takeBatch() *api.CallBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batch := &api.CallBatch{}
-	for byteCount := 0; len(q.parts) > 0 && byteCount < maxBatchBytes; {
-		part := q.parts[0]
-		q.parts[0], q.parts = nil, q.parts[1:]
+	for byteCount := 0; byteCount < maxBatchBytes; {
+		lane := q.selectLaneLocked()
+		parts := &q.lanes[lane]
+		if len(*parts) == 0 {
+			break
+		}
+		part := (*parts)[0]
+		(*parts)[0], *parts = nil, (*parts)[1:]
 		if payload := part.Payload; len(payload) > maxPartBytes {
-			q.parts = append(q.parts, &api.CallPart{Id: part.Id, Payload: payload[maxPartBytes:]})
-			part.Payload, part.HasMore = payload[:maxPartBytes], true
+			q.remainders[part.Id] = &api.CallPart{Id: part.Id, Lane: lane, Payload: payload[maxPartBytes:]}
+			*parts, part.Payload, part.HasMore = append(*parts, q.remainders[part.Id]), payload[:maxPartBytes], true
+		} else {
+			delete(q.remainders, part.Id)
+		}
+		if lane == api.CallPart_ORDINARY {
+			q.ordinaryLeadBytes += len(part.Payload)
+		} else if lane == api.CallPart_BACKGROUND {
+			q.ordinaryLeadBytes -= len(part.Payload)
 		}
 		batch.Parts, byteCount = append(batch.Parts, part), byteCount+len(part.Payload)
 	}

@@ -18,17 +18,25 @@ type multiplexClient struct {
 
 func newMultiplexClient() *multiplexClient { return &multiplexClient{queue: newBatchQueue()} }
 
-func (m *multiplexClient) invoke(ctx context.Context, method string, request, response proto.Message) error {
+// invoke withdraws the request when ctx ends, or else lets the server drop the response.
+func (m *multiplexClient) invoke(ctx context.Context, method string, lane api.CallPart_Lane, request, response proto.Message) error {
 	payload, err := proto.Marshal(request)
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the request of %s: %v", method, err)
 	}
-	return m.runCall(ctx, response, func(id uint64) error {
-		if !m.queue.push(&api.CallPart{Id: id, Method: method, Payload: payload}) {
+	var callID uint64
+	err = m.runCall(ctx, response, func(id uint64) error {
+		if callID = id; !m.queue.push(&api.CallPart{Id: id, Method: method, Lane: lane, Payload: payload}) {
 			return status.Errorf(codes.Unavailable, "%d calls are already waiting to be sent", maxCallsPerConnection)
 		}
 		return nil
 	})
+	if err != nil && ctx.Err() != nil && callID != 0 {
+		if _, isUnsent := m.queue.abandonCall(callID); !isUnsent {
+			m.queue.push(&api.CallPart{Id: callID, Lane: api.CallPart_URGENT, IsAbandoned: true}) // a full queue only costs the response's bytes
+		}
+	}
+	return err
 }
 
 // receiveResponses returns when the stream has ended, and fails the calls in progress and all later ones.

@@ -41,6 +41,11 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	queue, slots := newBatchQueue(), make(chan struct{}, maxCallsPerConnection)
+	var isAwaited sync.Map // has the ID of each running call that the caller has not abandoned
+	dropResponse := func(id uint64) {
+		droppedBytes, _ := queue.abandonCall(id)
+		budget.release(int64(droppedBytes))
+	}
 	tasks.Go(func() {
 		queue.sendBatches(ctx.Done(), func(batch *api.CallBatch) error {
 			for _, part := range batch.Parts {
@@ -57,6 +62,12 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 			return err
 		}
 		for _, request := range batch.Parts {
+			if request.IsAbandoned {
+				isAwaited.Delete(request.Id)
+				dropResponse(request.Id)
+				continue
+			}
+			isAwaited.Store(request.Id, true)
 			select {
 			case slots <- struct{}{}:
 			case <-ctx.Done():
@@ -72,7 +83,10 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 					payload, err = nil, status.Errorf(codes.Unavailable, "too many bytes of responses are waiting for this link to send one of %d more", len(payload))
 				}
 				failure := status.Convert(err)
-				queue.push(&api.CallPart{Id: request.Id, Payload: payload, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
+				queue.push(&api.CallPart{Id: request.Id, Lane: request.Lane, Payload: payload, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
+				if _, isStillAwaited := isAwaited.LoadAndDelete(request.Id); !isStillAwaited {
+					dropResponse(request.Id)
+				}
 			})
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,8 +140,8 @@ func (s *subchannel) invoke(ctx context.Context, method string, request, respons
 	if s.direct != nil {
 		return s.direct.invoke(ctx, method, request, response)
 	}
-	if s.exchange != nil && slices.Contains(options, grpc.CallOption(multiplexed{})) && proto.Size(request) <= maxPartBytes {
-		return s.multiplexer.invoke(ctx, method, request, response)
+	if option, isMultiplexed := findMultiplexed(options); s.exchange != nil && isMultiplexed && proto.Size(request) <= maxPartBytes {
+		return s.multiplexer.invoke(ctx, method, option.lane, request, response)
 	}
 	return s.client.Invoke(ctx, method, request, response, options...)
 }

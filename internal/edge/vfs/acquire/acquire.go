@@ -34,6 +34,9 @@ const (
 	// AcquireWait is how long the hub holds a request for a lease before it answers that the request is pending.
 	AcquireWait   = 2 * time.Second
 	maxFetchCount = 64 // for each acquisition
+	// commitChangeBytes is divided among the requests that serve commits, for the changes that their grants carry.
+	// Each grant of a new name is such a change, so those of a backlog would repeat each other's.
+	commitChangeBytes = 64 << 10
 )
 
 // Acquirer has the requests in progress.
@@ -241,6 +244,9 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			Key: template.GetKey(), User: template.GetUser(), Wait: template.GetWait(), Generation: shard.Generation(), FeedCursor: shard.Cursor(),
 			OptionalNames: template.GetOptionalNames(),
 			IsSpeculative: template.GetIsSpeculative() && !running.hasHadWaiter, RecallsDirectory: template.GetRecallsDirectory(),
+		}
+		if running.getRequestedKey(request).Name == "" && key.Name != "" {
+			request.MaxChangeBytes = uint32(commitChangeBytes/(len(a.acquisitions)+1) + 1)
 		}
 		a.leases.BeginRequest(key)
 		for _, released := range a.leases.ListReleasedInFlight(key) {
