@@ -226,6 +226,7 @@ func (v *validator) checkRequest(office string, request *api.HubRequest) {
 		}
 	case *api.HubRequest_RemoveDirectory:
 		v.checkDirectoryOperation(body.RemoveDirectory.OperationId, body.RemoveDirectory.DirectoryId, body.RemoveDirectory.Name)
+		v.checkUnlinkedSet(body.RemoveDirectory)
 	case *api.HubRequest_MoveDirectory:
 		move := body.MoveDirectory
 		v.checkDirectoryOperation(move.OperationId, move.DirectoryId, move.Source, move.Destination)
@@ -424,6 +425,16 @@ func (v *validator) checkDocumentDirectory(directory *api.Entry, branchID string
 		v.keepError(namespace.ValidateMutation(&api.Mutation{Key: directory.GetKey(), Inode: directory.GetInode(), BaseVersionId: branchID, VersionId: branchID}))
 	}
 	v.require(directory.GetKey().GetDirectoryId() != namespace.RootKey.DirectoryID, "the root is no document directory")
+}
+
+func (v *validator) checkUnlinkedSet(request *api.RemoveDirectoryRequest) {
+	if set := request.UnlinkedSet; set != nil {
+		v.checkFileSet(set)
+		key, directory := namespace.DecodeKey(request.GetName().GetKey()), set.GetDocumentDirectory()
+		v.require(set.Stem == "" && namespace.DecodeKey(directory.GetKey()) == key && directory.GetInode().GetFileId() == request.DirectoryId &&
+			namespace.IsDerivedDirectory(key, directory.GetInode(), request.DirectoryGeneration),
+			"unlinked_set is not that of the directory that name and directory_generation derive")
+	}
 }
 
 func (v *validator) checkDirectoryOperation(operationID, directoryID string, names ...*api.LeaseRef) {

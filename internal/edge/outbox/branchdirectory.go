@@ -1,10 +1,14 @@
 package outbox
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
+	"leasefs/internal/core/control"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/fileset"
@@ -57,7 +61,9 @@ func (p *Preparer) commitBranchDirectory(group *oplog.Group, branch *fileset.Bra
 	switch {
 	case err != nil || p.sets.IsFromPreviousEpoch(record): // the hub keeps only the files of earlier work
 	case record.IsNewDirectory():
-		err = p.completeTreeCopy(group, branch)
+		if err = p.completeTreeCopy(group, branch); err == nil {
+			err = p.reportUnlinkedDirectory(group, branch)
+		}
 	default:
 		err = p.updateCopiedDirectory(group, branch)
 	}
@@ -90,6 +96,28 @@ func (p *Preparer) completeTreeCopy(group *oplog.Group, branch *fileset.Branch) 
 		request.FileSets = append(request.FileSets, set)
 	}
 	return p.sendTreeCommit(request)
+}
+
+// reportUnlinkedDirectory blocks. The directory that group makes keeps its ID in this office, so the hub needs a path for what
+// arrives under that ID outside the branch: companions, listed copies, and saves through a working directory.
+func (p *Preparer) reportUnlinkedDirectory(group *oplog.Group, branch *fileset.Branch) error {
+	made := group.Records[0].Mutation
+	directoryID := made.GetInode().GetFileId()
+	request := &api.RemoveDirectoryRequest{
+		OperationId: identifier.Derive("unlinked", group.OperationID), Name: &api.LeaseRef{Key: made.GetKey()}, DirectoryId: directoryID,
+		User: made.GetUser(), DirectoryGeneration: made.GetDirectoryGeneration(), UnlinkedSet: &api.FileSet{
+			DirectoryId: directoryID, BranchId: namespace.DeriveTreeBranchID(branch.GetTreeID(), directoryID), Tree: branch.DescribeTree(),
+			DocumentDirectory: fileset.DescribeDocument(made.GetKey(), made.GetInode()),
+		},
+	}
+	tree := request.UnlinkedSet.Tree
+	tree.Ancestors = slices.Insert(tree.Ancestors[:min(len(tree.Ancestors), namespace.MaxDocumentDirectories-1)], 0, branch.Encode(nil).GetDocumentDirectory())
+	shard := p.hub.GetShard(made.GetKey().GetDirectoryId())
+	_, err := p.hubCalls.Call(&call.Operation{}, shard, &api.HubRequest{Body: &api.HubRequest_RemoveDirectory{RemoveDirectory: request}}, CommitTimeout)
+	if control.GetCode(err) == api.HubError_NOT_FOUND { // another office has made it too
+		return nil
+	}
+	return err
 }
 
 // updateCopiedDirectory blocks. It repeats the change of attributes in group on the directory of the copy, unless that is gone.

@@ -50,12 +50,14 @@ func (s *directoryService) removeDirectory(c *call, request *api.RemoveDirectory
 	if nameErr != nil {
 		return nil, nameErr
 	}
-	if !isCompleted {
+	if !isCompleted && request.UnlinkedSet == nil {
 		if _, err := c.callShard(c.selectShard(request.DirectoryId), &api.ForwardRequest{
 			Body: &api.ForwardRequest_DrainDirectoryId{DrainDirectoryId: request.DirectoryId},
 		}); err != nil {
 			return nil, err
 		}
+	}
+	if !isCompleted {
 		if _, err := s.coordinator.runTransaction(c, c.listShards(key.DirectoryID, request.DirectoryId), func(uint32) *api.TransactionPart {
 			return &api.TransactionPart{Work: &api.TransactionPart_RemoveDirectory{RemoveDirectory: request}}
 		}, func(*api.TransactionDecision) *api.HubError { return s.sessions.checkDeadline(c, request.Deadline) }); err != nil {

@@ -13,6 +13,9 @@ import (
 
 // CheckRemovedName returns an error unless the name in request is that of its directory, and holder may remove it.
 func (v DirectoryView) CheckRemovedName(request *api.RemoveDirectoryRequest, holder lease.Holder) *api.HubError {
+	if request.UnlinkedSet != nil {
+		return v.checkNeverLinked(request)
+	}
 	key := namespace.DecodeKey(request.Name.Key)
 	if err := v.checkDirectoryName(key, request.DirectoryId); err != nil {
 		return err
@@ -97,21 +100,36 @@ func (t *directoryTable) prepareRemoval(request *api.RemoveDirectoryRequest) (lo
 		if t.result.IsBlocked {
 			return nil, nil
 		}
-		if err := t.Directories().CheckEmpty(request.DirectoryId); err != nil {
+		if err := t.checkUnused(request); err != nil {
 			return nil, err
-		}
-		if keys := t.Leases().ListForeignLeases(request.DirectoryId, t.holder, 1); keys != nil {
-			return nil, NewError(api.HubError_UNAVAILABLE, "%q was granted during the removal of its directory", keys[0])
 		}
 		lockedKeys = append(lockedKeys, namespace.Key{DirectoryID: request.DirectoryId})
 	}
-	if hasName {
+	if hasName && request.UnlinkedSet == nil {
 		lease.Materialize(t.leases, key, t.holder, request.Name.Fence)
 	}
 	return lockedKeys, nil
 }
 
+// checkUnused returns an error if the directory of request has a link to lose, and entries or another office's leases.
+func (t *directoryTable) checkUnused(request *api.RemoveDirectoryRequest) *api.HubError {
+	if request.UnlinkedSet != nil {
+		return nil
+	}
+	if err := t.Directories().CheckEmpty(request.DirectoryId); err != nil {
+		return err
+	}
+	if keys := t.Leases().ListForeignLeases(request.DirectoryId, t.holder, 1); keys != nil {
+		return NewError(api.HubError_UNAVAILABLE, "%q was granted during the removal of its directory", keys[0])
+	}
+	return nil
+}
+
 func (t *directoryTable) removeDirectory(request *api.RemoveDirectoryRequest, decision *api.TransactionDecision) {
+	if request.UnlinkedSet != nil {
+		t.recordUnlinkedDirectory(request, decision.TransactionId)
+		return
+	}
 	if key := namespace.DecodeKey(request.Name.Key); t.containsDirectory(key.DirectoryID) {
 		if deletion := (&api.Entry{Fence: request.Name.Fence, SaveTime: cmp.Or(request.SaveTime, t.command.Time), User: request.User}); request.Salvaged {
 			t.names.writeHubVersion(key, deletion)

@@ -18,7 +18,7 @@ func (c *setChecker) deriveTreeID(tree *api.DocumentTree) string {
 }
 
 // deriveTreeSetID returns the SetId of the first copy of a directory of tree.
-func (c *setChecker) deriveTreeSetID(tree *api.DocumentTree, directoryID string) string {
+func (c *change) deriveTreeSetID(tree *api.DocumentTree, directoryID string) string {
 	return namespace.DeriveTreeSetID(c.holder.Office, tree.Id, directoryID)
 }
 
@@ -136,13 +136,13 @@ func (c *setChecker) newTreeSave(set *fileSet) *mutation {
 }
 
 // newDocumentCopy returns the record of a copy of original, whose ID is directoryID. ancestors are those of DocumentTree.
-func (p *setPlacer) newDocumentCopy(setID, directoryID string, original *api.Entry, tree *api.DocumentTree, ancestors []*api.Entry) *api.DirectoryRemoval {
-	shardCount := p.machine.ShardCount
+func (c *change) newDocumentCopy(setID, directoryID string, original *api.Entry, tree *api.DocumentTree, ancestors []*api.Entry) *api.DirectoryRemoval {
+	shardCount := c.machine.ShardCount
 	directory := proto.CloneOf(original.Inode)
 	directory.FileId = namespace.DeriveCopyDirectoryID(setID, directoryID, shardCount)
 	removal := &api.DirectoryRemoval{TransactionId: setID, Key: original.Key, Directory: directory, IsDocumentCopy: true}
 	if parentID := original.Key.DirectoryId; len(ancestors) > 0 {
-		removal.ParentCopy = p.newDocumentCopy(p.sets.deriveTreeSetID(tree, parentID), parentID, ancestors[0], tree, ancestors[1:])
+		removal.ParentCopy = c.newDocumentCopy(c.deriveTreeSetID(tree, parentID), parentID, ancestors[0], tree, ancestors[1:])
 	}
 	return removal
 }

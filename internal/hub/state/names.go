@@ -201,7 +201,8 @@ func (t *nameTable) writeHead(key namespace.Key, version *api.Entry) {
 		t.putRecord(joinParts(prefixLink, version.Inode.FileId),
 			&api.DirectoryLink{DirectoryId: version.Inode.FileId, ParentId: key.DirectoryID, Spelling: version.Inode.Name})
 	}
-	if version.Inode != nil && t.command.GetRestrict() == nil { // a removed directory can have hidden copies to restrict
+	// A removed directory can have hidden copies to restrict.
+	if version.Inode != nil && t.command.GetRestrict() == nil && (!version.Hidden || !t.GetRemoval(key.DirectoryID).GetIgnoresHiddenPuts()) {
 		t.startRestoration(key.DirectoryID, version.User)
 	}
 }
