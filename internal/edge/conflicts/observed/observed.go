@@ -116,6 +116,7 @@ func (s *Store) LoadServiceState() {
 		clock.IncompleteUntilHour = clock.GetHours() + lostObservedVersionsHours
 		s.primaryTerm.Apply(replica.NewRecord(serviceClockKey, clock))
 	}
+	s.noteTakeover()
 }
 
 // MayLackObservedVersions reports whether a takeover may have lost the record of a version that an editor still holds.
@@ -128,6 +129,7 @@ func (s *Store) GetServiceHours() uint64 { return s.serviceClock.GetHours() }
 
 // AdvanceServiceClock counts an hour if one has passed.
 func (s *Store) AdvanceServiceClock() {
+	s.noteMerge()
 	if s.monitor.Now()-s.serviceHourStart >= time.Hour {
 		s.serviceClock.Hours, s.serviceHourStart = s.serviceClock.GetHours()+1, s.monitor.Now()
 		s.primaryTerm.Apply(replica.NewRecord(serviceClockKey, s.serviceClock))

@@ -102,7 +102,7 @@ func (j *Judge) describeSave(saver filesystem.Caller, name *call.Name, start *ap
 	uid, client := saver.UID, saver.Client
 	save := provenance.Save{
 		Client: uint64(client), IsRemote: saver.IsRemote, Head: j.observed.DescribeHead(uid, name.Key), Start: start, Term: j.observed.StampTerm(),
-		MayLackRecords: j.observed.MayLackObservedVersions(), ServiceHour: j.observed.GetServiceHours(),
+		MayLackRecords: j.observed.MayLackRecordOf(name.Key), ServiceHour: j.observed.GetServiceHours(),
 	}
 	session := j.edits.GetSession(name.Key)
 	save.Fence, save.IsBranch = j.getSessionFence(name.Key), session != nil && session.State().IsBranch()
