@@ -106,6 +106,9 @@ func (f *Follower) VetoMove(index uint32, veto *api.MoveVeto) {
 	f.removeFromStream(index)
 }
 
+// HasVetoes reports whether the hub may lack a veto in a shard. Vetoes are not stored, so no cursor may be stored meanwhile.
+func (f *Follower) HasVetoes(index uint32) bool { return len(f.shards[index].vetoes) > 0 }
+
 // IsMoveAnnouncement reports whether entry announces the move or removal of a directory.
 func IsMoveAnnouncement(entry *api.Entry) bool {
 	return entry.GetAnnounced() && namespace.IsDirectory(entry.GetInode())

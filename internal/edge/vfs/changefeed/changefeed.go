@@ -136,7 +136,9 @@ func (r *Receiver) StoreChanges(index uint32, watch *api.WatchResponse) {
 	r.notifier.InvalidateRemoteChanges(watch)
 	r.prefetchChanges(changes)
 	r.pins.FollowPinnedChanges(watch)
-	r.catalog.SetCursor(index, watch.GetCursor())
+	if !r.follower.HasVetoes(index) { // otherwise the next primary term must get the announcement again
+		r.catalog.SetCursor(index, watch.GetCursor())
+	}
 	if len(watch.GetEntries()) > 0 {
 		r.requestDeletedPathSweep()
 	}
