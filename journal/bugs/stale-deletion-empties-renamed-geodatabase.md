@@ -10,4 +10,4 @@
 
 **Cost.** Each record stores its directory's path. After an expired lease session, a commit asks the hub for the path unless the catalog is current and has it.
 
-**Test.** `directories/stale_deletion_empties_renamed_geodatabase`, and the scenario `moved_directory_contests_stale_changes`.
+**Test.** `directories/stale_deletion_empties_renamed_geodatabase`, the scenario `moved_directory_contests_stale_changes`, and `TestReplayDiscardsDeletionsInAMovedDirectory`.

@@ -2,8 +2,10 @@ package outbox
 
 import (
 	"slices"
+	"strings"
 
 	"leasefs/api"
+	"leasefs/internal/core/namepattern"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/observed"
@@ -26,23 +28,48 @@ func (p *Preparer) contestMovedDirectories(group *oplog.Group, mutations []*api.
 			continue
 		}
 		isChecked[[2]string{directoryID, path}] = true
-		if isMoved[directoryID], err = p.isMovedByOtherOffice(record.Key(), path); err != nil {
+		if isMoved[directoryID], err = p.isMovedByOtherOffice(directoryID, path); err != nil {
 			return nil, err
 		}
 	}
-	for index, record := range group.Records {
-		if !isMoved[record.Key().DirectoryID] {
-			continue
-		}
-		isLock := namespace.HasMutexExtension(record.Key().Name) || p.config.Patterns.IsOwnerFile(record.Key().Name)
-		mutations[index].IsContestedDeletion = !isLock && !record.IsTemporary && removesFile(mutations, index, isMoved)
-		if id, isMember := record.SetID(); isMember && id.Stem == "" && !isLock {
+	MarkContestedDeletions(group.Records, mutations, isMoved, p.config.Patterns)
+	for _, record := range group.Records {
+		switch id, isMember := record.SetID(); {
+		case !isMember || !isMoved[id.DirectoryID] || isLockFile(record.Key(), p.config.Patterns):
+		case id.Stem == "":
 			p.branches.KeepBranch(id) // also for a save of several requests
-		} else if isMember {
+		default:
 			p.branches.BeginBranch(id)
 		}
 	}
 	return isMoved, nil
+}
+
+// MarkContestedDeletions sets api.Mutation.IsContestedDeletion in mutations, which are those of records. isMoved is by directory ID.
+func MarkContestedDeletions(records []*oplog.Record, mutations []*api.Mutation, isMoved map[string]bool, patterns *namepattern.Patterns) {
+	for index, record := range records {
+		mutations[index].IsContestedDeletion = isMoved[record.Key().DirectoryID] && !record.IsTemporary && record.RemovedDirectoryID == "" &&
+			!isLockFile(record.Key(), patterns) && removesFile(mutations, index, isMoved)
+	}
+}
+
+func isLockFile(key namespace.Key, patterns *namepattern.Patterns) bool {
+	return namespace.HasMutexExtension(key.Name) || patterns.IsOwnerFile(key.Name)
+}
+
+// NewPathRequest asks for the names from the root to a directory.
+func NewPathRequest(directoryID string) *api.HubRequest {
+	key := namespace.Key{DirectoryID: directoryID, Name: "path"} // any valid name serves
+	return &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
+}
+
+// HasOtherPath reports whether the response to NewPathRequest has a path other than formerPath. A removed directory has none.
+func HasOtherPath(response *api.HubResponse, formerPath string) bool {
+	var present strings.Builder
+	for _, link := range response.GetLookup().GetPath() {
+		present.WriteString(link.GetName() + "/")
+	}
+	return present.Len() > 0 && present.String() != namespace.FoldName(formerPath)
 }
 
 // mayPrecedeRevival reports whether the edit of record may have begun before the expired lease session of its shard was reopened.
@@ -51,20 +78,18 @@ func (p *Preparer) mayPrecedeRevival(record *oplog.Record) bool {
 	return revival != nil && (record.Mutation.GetSequence() < revival.GetSequence() || record.Mutation.GetEpochPosition() <= revival.GetFeedPosition())
 }
 
-// isMovedByOtherOffice may block. It reports whether the directory of key has another path than formerPath, and this office's
-// own moves do not account for that. A removed directory has not moved.
-func (p *Preparer) isMovedByOtherOffice(key namespace.Key, formerPath string) (bool, error) {
-	if p.hub.IsCatalogFresh() && p.tree.FindDirectoryID(formerPath) == key.DirectoryID {
+// isMovedByOtherOffice may block. It reports whether a directory has another path than formerPath, and this office's
+// own moves do not account for that.
+func (p *Preparer) isMovedByOtherOffice(directoryID, formerPath string) (bool, error) {
+	if p.hub.IsCatalogFresh() && p.tree.FindDirectoryID(formerPath) == directoryID {
 		return false, nil
 	}
-	request := &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode(), IncludePath: true}}}
-	response, err := p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(key.DirectoryID), request, hubcall.CallTimeout)
-	links := response.GetLookup().GetPath()
-	if err != nil || len(links) == 0 {
+	response, err := p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(directoryID), NewPathRequest(directoryID), hubcall.CallTimeout)
+	if err != nil || !HasOtherPath(response, formerPath) {
 		return false, err
 	}
-	directoryID, suffix, formerPath := key.DirectoryID, "", namespace.FoldName(formerPath)
-	for _, link := range slices.Backward(links) {
+	suffix, formerPath := "", namespace.FoldName(formerPath)
+	for _, link := range slices.Backward(response.GetLookup().GetPath()) {
 		for _, ownPath := range replica.Load[api.MovedDirectory](p.primaryTerm, observed.PrefixMovedDirectory+directoryID).GetFormerPaths() {
 			if namespace.FoldName(string(ownPath))+suffix == formerPath {
 				return false, nil
@@ -72,7 +97,7 @@ func (p *Preparer) isMovedByOtherOffice(key namespace.Key, formerPath string) (b
 		}
 		directoryID, suffix = link.GetDirectoryId(), link.GetName()+"/"+suffix
 	}
-	return suffix != formerPath, nil
+	return true, nil
 }
 
 // removesFile reports whether the mutation at index is the last of its name, and takes a file from before the group out of directories.

@@ -70,8 +70,12 @@ func replayLog(config host.Config, records []replica.Record, sessionID string) (
 		return nil, err
 	}
 	groups, storedForms := decodeGroups(records)
-	replayer := committer.NewReplayer(config.NewCommitterConfig(), cmp.Or(config.Patterns, namepattern.NewDefaultPatterns()), records,
-		slices.Concat(groups...), sessionID)
+	patterns := cmp.Or(config.Patterns, namepattern.NewDefaultPatterns())
+	replayer := committer.NewReplayer(config.NewCommitterConfig(), patterns, records, slices.Concat(groups...), sessionID)
+	isMoved, err := findMovedDirectories(config, slices.Concat(groups...))
+	if err != nil {
+		return nil, err
+	}
 	units := mergeReplayUnits(groups, described.GetDescribe().GetShardCount())
 	isHeldBack, isDone := map[namespace.SetID]bool{}, map[string]bool{}
 	hasGap, isSplit := false, listSplitDocuments(units)
@@ -88,6 +92,7 @@ func replayLog(config host.Config, records []replica.Record, sessionID string) (
 				mutations = append(mutations, record.Mutation)
 			}
 			appender.PairMoves(mutations)
+			outbox.MarkContestedDeletions(unit.records, mutations, isMoved, patterns)
 			if isApplied, err = replayer.Replay(unit.records); err != nil {
 				return nil, err
 			}
@@ -104,6 +109,23 @@ func replayLog(config host.Config, records []replica.Record, sessionID string) (
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(records), func(stored replica.Record) bool { return isDone[stored.Key] }), nil
+}
+
+// findMovedDirectories blocks. It reports, by ID, whether each directory with a deletion among records has left the path of its first.
+func findMovedDirectories(config host.Config, records []*oplog.Record) (isMoved map[string]bool, err error) {
+	isMoved = map[string]bool{}
+	for _, record := range records {
+		key, path := record.Key(), record.Mutation.GetDirectoryPath()
+		if _, isChecked := isMoved[key.DirectoryID]; isChecked || path == "" || !record.IsDeletion() {
+			continue
+		}
+		response, err := control.Call(config.Hub, outbox.NewPathRequest(key.DirectoryID), outbox.CommitTimeout)
+		if err != nil {
+			return nil, err
+		}
+		isMoved[key.DirectoryID] = outbox.HasOtherPath(response, path)
+	}
+	return isMoved, nil
 }
 
 // decodeGroups returns the commit groups among records that can change a name, in the order of their last records, and then
