@@ -16,6 +16,8 @@ type CacheControl interface {
 	MarkCached(handle HandleID)
 	// GetFoldedPath returns the path of a handle's file, or "" if it has none.
 	GetFoldedPath(handle HandleID) string
+	// MarkHandlesLost precedes the end of a remote client's connection that it has not asked for. Its documents stay locked, as after a failover.
+	MarkHandlesLost(client ClientID)
 }
 
 // ClientCaches stands for the caches of all remote clients.

@@ -43,7 +43,7 @@ type Facts struct {
 	IsLatest        bool   // the latest commit is the edit session's base or one of its own versions
 	IsNameLocked    bool   // a call relies on the edit session, which cannot end before that call returns
 	HasClientHandle bool   // of a RequestOpen whose client has a write handle
-	IsHandleLost    bool   // of a Close that the end of Samba has caused; its client will reopen the file
+	IsHandleLost    bool   // of a Close that the filer or the end of Samba has caused; its client will reopen the file
 	IsDirectory     bool   // of a Save
 	Fence           uint64 // of a Grant
 }

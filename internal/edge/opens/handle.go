@@ -23,7 +23,7 @@ type Handle struct {
 
 	isRemote, isCreator, isAppend, isWriteOnly bool
 
-	isAbandoned, isClosed bool
+	isAbandoned, isClosed, isLost bool
 	// lastIDAtChange is at least the ID of each handle that was open at this one's last change.
 	lastIDAtChange   uint64
 	isMovedInSave    bool // another program has renamed the file since the first unsaved write
@@ -74,6 +74,12 @@ func (h *Handle) IsWriteOnly() bool { return h.isWriteOnly }
 
 // IsAbandoned reports whether the client has disconnected.
 func (h *Handle) IsAbandoned() bool { return h.isAbandoned }
+
+// IsLost reports whether the filer has ended the client's connection, so that the user has not asked for the release.
+func (h *Handle) IsLost() bool { return h.isLost }
+
+// MarkLost makes IsLost true.
+func (h *Handle) MarkLost() { h.isLost = true }
 
 // LastIDAtChange is at least the ID of each handle that was open at this one's last change, and 0 before the first.
 func (h *Handle) LastIDAtChange() uint64 { return h.lastIDAtChange }

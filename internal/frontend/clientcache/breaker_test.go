@@ -58,6 +58,7 @@ func (f *fixture) runLocked(call func()) {
 
 func (f *fixture) AllowsCaching() bool                      { return true }
 func (f *fixture) SetClientCaches(filesystem.ClientCaches)  {}
+func (f *fixture) MarkHandlesLost(filesystem.ClientID)      {}
 func (f *fixture) MarkCached(filesystem.HandleID)           {}
 func (f *fixture) GetFoldedPath(filesystem.HandleID) string { return f.path }
 func (f *fixture) ListOpenInodes() ([]uint64, error)        { return []uint64{testInode}, nil }

@@ -51,7 +51,7 @@ func newAdapter(config Config, connection *device.Connection) *adapter {
 	}
 	a.requests = &requestParser{samba: config.Samba, smbd: a.smbd, connection: connection, clients: clients, symlinks: newSymlinkTable()}
 	a.restarts = &restartManager{fileSystem: fileSystem, connection: connection}
-	a.errnos = &errorConverter{connection: connection, restarts: a.restarts, logger: config.Logger}
+	a.errnos = &errorConverter{connection: connection, restarts: a.restarts, clients: clients, caches: config.CacheControl, logger: config.Logger}
 	a.rights = &sambaRights{fileSystem: fileSystem, samba: config.Samba}
 	a.files = &fileTable{fileSystem: fileSystem, clients: clients, smbd: a.smbd}
 	a.flocks = &flockManager{fileSystem: fileSystem, connection: connection, errnos: a.errnos}

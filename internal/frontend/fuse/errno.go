@@ -63,6 +63,8 @@ var errnoTable = []struct {
 type errorConverter struct {
 	connection *device.Connection
 	restarts   *restartManager
+	clients    clientTable
+	caches     filesystem.CacheControl // nil without Samba
 	logger     *slog.Logger
 }
 
@@ -107,6 +109,7 @@ func (c *errorConverter) convertError(origin request, err error) gofuse.Status {
 func (c *errorConverter) convertSyncError(origin request, err error) gofuse.Status {
 	if err != nil && origin.isSamba {
 		c.logger.Warn("closing an SMB connection whose flush has failed", "uid", origin.caller.UID, "error", err)
+		c.caches.MarkHandlesLost(c.clients.identifyThread(origin.threadID))
 		smbd.CloseConnection(origin.threadID)
 	}
 	return c.convertError(origin, err)

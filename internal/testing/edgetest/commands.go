@@ -81,11 +81,12 @@ var fileCommands = Commands{
 		_, err := saveWithSuffix(o, handle, suffix)
 		return err
 	}},
-	"flush":   Blocking{(*vfs.FileSystem).Flush},
-	"fsync":   Blocking{(*vfs.FileSystem).Fsync},
-	"abandon": Blocking{(*vfs.FileSystem).Abandon},
-	"release": Blocking{(*vfs.FileSystem).Release},
-	"close":   Blocking{(*Office).CloseHandle},
+	"flush":        Blocking{(*vfs.FileSystem).Flush},
+	"fsync":        Blocking{(*vfs.FileSystem).Fsync},
+	"abandon":      Blocking{(*vfs.FileSystem).Abandon},
+	"lose-handles": Blocking{func(fs *vfs.FileSystem, caller filesystem.Caller) { fs.MarkHandlesLost(caller.Client) }},
+	"release":      Blocking{(*vfs.FileSystem).Release},
+	"close":        Blocking{(*Office).CloseHandle},
 
 	// "flock HANDLE as=LABEL" is exclusive unless it has the flag shared. "unlock LABEL" also ends the locks of lock-range.
 	"flock": Blocking{func(c *Command, fs *vfs.FileSystem, caller filesystem.Caller, node filesystem.NodeID) (func(), error) {

@@ -93,7 +93,7 @@ func (d *Driver) ReleaseSession(released *edits.Session, writer *opens.Handle) {
 	released.RemoveWriter(writer)
 	d.noteSessionStep(released)
 	event := editsession.Event{Kind: editsession.Close, UID: writer.UID(), Hints: d.policy.AdviseMember(released, writer.UID())}
-	event.IsHandleLost = writer.IsRemote() && d.config.IsSambaRunning != nil && !d.config.IsSambaRunning()
+	event.IsHandleLost = writer.IsLost() || writer.IsRemote() && d.config.IsSambaRunning != nil && !d.config.IsSambaRunning()
 	d.StepSession(released, event)
 }
 

@@ -99,6 +99,17 @@ func (t *Tracker) MarkCached(id filesystem.HandleID) {
 	})
 }
 
+// MarkHandlesLost implements filesystem.CacheControl.
+func (t *Tracker) MarkHandlesLost(client filesystem.ClientID) {
+	t.monitor.Lock()
+	defer t.monitor.Unlock()
+	for open := range t.opens.AllHandles() {
+		if open.Client() == client && open.IsRemote() && !open.IsClosed() {
+			open.MarkLost()
+		}
+	}
+}
+
 // WaitForClientCaches blocks until no remote client caches what the office knows to be outdated.
 func (t *Tracker) WaitForClientCaches(timeout time.Duration) error {
 	caches := t.nodes.ClientCaches()
