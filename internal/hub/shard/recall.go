@@ -46,13 +46,25 @@ func (r *recallTable) recallDirectory(c *call, request *api.AcquireRequest) *api
 	return r.recallLeases(c, keys)
 }
 
-// recallUnlistedMembers recalls the leases that the office of request cannot name. Only a member in use should contest its set.
+// recallUnlistedMembers recalls the leases that the office of request cannot name: those in a sparse set, and those on absent names.
+// Only a member in use should contest its set.
 func (r *recallTable) recallUnlistedMembers(c *call, request *api.CommitRequest) *api.HubError {
-	sets := slices.DeleteFunc(slices.Clone(request.GetFileSets()), func(set *api.FileSet) bool { return !set.IsSparse || set.Kept })
+	sets := slices.DeleteFunc(slices.Clone(request.GetFileSets()), func(set *api.FileSet) bool {
+		return set.Kept || set.IfStale && !set.IsSparse || c.selectShard(set.DirectoryId) != c.Machine.Shard
+	})
 	if len(sets) == 0 || request.Salvaged {
 		return nil
 	}
-	return r.recallForReplay(c, &api.CommitRequest{FileSets: sets})
+	return r.recallIdleLeases(c, func(view state.View) (keys []namespace.Key) {
+		for _, set := range sets {
+			if set.IsSparse {
+				keys = append(keys, view.Leases().ListLeasedMembers(set)...)
+			} else {
+				keys = append(keys, view.Leases().ListLeasedAbsences(set)...)
+			}
+		}
+		return keys
+	})
 }
 
 // recallForReplay recalls the leases of other lease sessions on the names of request and on the members of its file sets.
