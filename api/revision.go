@@ -46,7 +46,9 @@ package api
 //   - A deletion in the commit of a replaced version precedes the save that replaces it.
 //   - In a contested group, a put with must_be_kept counts as a save if its name had or has another file.
 //
-// Revision 5 accompanies ControlVersion 7.
+// Revision 5 accompanies ControlVersion 7. The hub applies these rules only from it on:
+//
+//   - A rejected change of a shared set can take effect if the lease on that set has not been revoked.
 const MutationRevision = 5
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

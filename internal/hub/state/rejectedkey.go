@@ -30,8 +30,17 @@ func (r *rejection) changesSharedSet() bool {
 // A group from before a restore is rejected for another reason, but its part in another shard may have been contested.
 func (r *rejection) hasLostSharedSet() bool {
 	return r.changesSharedSet() && slices.ContainsFunc(r.group.mutations, func(m *mutation) bool {
-		return m.SharedSet != nil && (r.group.isPart || !r.precedesRestore(m.Fence))
+		return m.SharedSet != nil && (r.group.isPart || !r.precedesRestore(m.Fence) && !r.hasKeptSharedSet(m))
 	})
+}
+
+// hasKeptSharedSet reports whether the lease under which m has changed its shared set is still current, and no earlier change
+// under it has gone to a copy. Only the shard of the primary knows that.
+func (r *rejection) hasKeptSharedSet(m *mutation) bool {
+	set := m.SharedSet
+	return r.group.revision >= 5 && !r.group.salvaged && r.containsDirectory(set.Key.DirectoryId) &&
+		lease.IsCurrent(r, namespace.DecodeKey(set.Key), r.holder, set.Fence) &&
+		!r.hasKey(joinParts(prefixCopied, "primary", deriveSharedCopyID(m.Mutation)))
 }
 
 func (r *rejection) keepSavesOfKey(key namespace.Key, mutations []*mutation) (isLastApplied bool) {
