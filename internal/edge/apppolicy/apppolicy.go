@@ -55,6 +55,7 @@ type Policy struct {
 
 	drainCount    int // callers of WaitCommitted
 	partialDrains []*func(namespace.Key) bool
+	setSaves      setSaves
 }
 
 // New returns a Policy with its collaborators.
@@ -64,11 +65,13 @@ func New(
 	tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, leases *leases.Manager, sets *filesets.Index,
 	branches *filesets.Branches, observed *observed.Store,
 ) *Policy {
-	return &Policy{
+	p := &Policy{
 		config: config, catalog: catalog, log: log, fileSets: fileSets, hints: hints, dispatcher: dispatcher, monitor: monitor, nodes: nodes,
 		hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, retries: retries, leases: leases, sets: sets, branches: branches,
 		observed: observed,
 	}
+	p.initSetSaves()
+	return p
 }
 
 // IsBranchEnding reports whether a new edit of key must wait, because the office still shows a branch that nobody uses.
@@ -78,7 +81,10 @@ func (p *Policy) IsBranchEnding(key namespace.Key) bool {
 }
 
 // BeginDrain ends the delays of commits until EndDrain.
-func (p *Policy) BeginDrain() { p.drainCount++ }
+func (p *Policy) BeginDrain() {
+	p.drainCount++
+	p.dispatcher.WakeQuietSets()
+}
 
 // EndDrain follows BeginDrain.
 func (p *Policy) EndDrain() { p.drainCount-- }

@@ -6,6 +6,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/committer"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/monitor"
@@ -91,6 +92,9 @@ func (p *Policy) ComputeHandOffDelay(key namespace.Key, isStarved bool) (time.Du
 	closesBeforeSaving := GetEvidence(session).closesBeforeSaving
 	for _, member := range session.State().Members {
 		delay = max(delay, savehint.GetHandOffDelay(p.config.Patterns.GetTimeouts(key.Name, closesBeforeSaving), member.Phase, closesBeforeSaving))
+	}
+	if last := p.log.GetLast(key); last != nil && p.MaySetSaveContinue(last) {
+		delay = max(delay, committer.MemberGap)
 	}
 	if GetEvidence(session).mayBeRecreated && p.edits.IsDocumentMissing(session) {
 		delay = idletime.Linger

@@ -44,6 +44,10 @@ type Office interface {
 	IsBehindEarlierSaves(record *oplog.Record) bool
 	// GetSetActivity returns what the user of record is doing with the other members of its file set.
 	GetSetActivity(record *oplog.Record) SetActivity
+	// MaySaveContinue reports whether the user of record has saved a member of its set so recently that another may follow.
+	MaySaveContinue(record *oplog.Record) bool
+	// StartUpload begins to upload the bytes of record, whose commit is delayed.
+	StartUpload(record *oplog.Record)
 	// CanDelayCommit reports whether saves of byteCount bytes may stay uncommitted for longer than maxSetDelay.
 	CanDelayCommit(byteCount uint64) bool
 	// FindSaveKey returns the lease key under which group can commit as a part of a larger save.
@@ -63,9 +67,9 @@ type Dispatcher struct {
 	// queues has the groups to examine, by shard. Those of awaitedQueue do not wait for the budget; the others are by size class.
 	queues    [][sizeClassCount + 1][]*oplog.Group
 	nextShard int
-	// young and polled have the timers of commitDelay and pollInterval, each in the order of expiry.
-	young, polled []timer
-	successors    map[*oplog.Group][]*oplog.Group
+	// young, polled and quiet have the timers of commitDelay, pollInterval and quietPollInterval, each in the order of expiry.
+	young, polled, quiet []timer
+	successors           map[*oplog.Group][]*oplog.Group
 
 	setsByDocument map[namespace.Key][]namespace.SetID
 	// waitingSaves has the lease keys of the sets with many groups and an incomplete save. One group is examined for all of them.
@@ -78,12 +82,13 @@ type Dispatcher struct {
 }
 
 type groupState struct {
-	isQueued          [sizeClassCount + 1]bool // the group is in that queue
-	isYoung, isPolled bool                     // it has that timer
-	predecessor       *oplog.Group
-	setDeadline       time.Duration // 0 until the group first waits for its file set
-	setWaitTime       time.Duration // the start of that wait
-	memberCount       int           // the most dependent members that have waited with the group
+	isQueued                   [sizeClassCount + 1]bool // the group is in that queue
+	isYoung, isPolled, isQuiet bool                     // it has that timer
+	predecessor                *oplog.Group
+	setDeadline                time.Duration // 0 until the group first waits for its file set
+	setWaitTime                time.Duration // the start of that wait
+	memberCount                int           // the most dependent members that have waited with the group
+	uploadedSequence           uint64        // of the last record that was passed to Office.StartUpload
 }
 
 type timer struct {
@@ -120,13 +125,14 @@ func (d *Dispatcher) Dispatch(office Office, now, maxDelay time.Duration) time.D
 	d.retryBlockedGroups(now)
 	d.expireTimers(&d.young, now, func(state *groupState) { state.isYoung = false })
 	d.expireTimers(&d.polled, now, func(state *groupState) { state.isPolled = false })
+	d.expireTimers(&d.quiet, now, func(state *groupState) { state.isQuiet = false })
 	// The shards take turns. Nothing is sealed while its shard is unreachable, so that saves coalesce in an outage.
 	for idleCount := 0; idleCount < len(d.queues); d.nextShard = (d.nextShard + 1) % len(d.queues) {
 		if idleCount++; d.examineNext(d.nextShard, now) {
 			idleCount = 0
 		}
 	}
-	for _, timers := range [][]timer{d.young, d.polled} {
+	for _, timers := range [][]timer{d.young, d.polled, d.quiet} {
 		if len(timers) > 0 {
 			maxDelay = min(maxDelay, timers[0].expiry-now)
 		}
@@ -312,7 +318,7 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 
 // poll arranges for an examination of group after pollInterval.
 func (d *Dispatcher) poll(group *oplog.Group, state *groupState, now time.Duration) {
-	if !state.isPolled {
+	if !state.isPolled && !state.isQuiet {
 		state.isPolled, d.polled = true, append(d.polled, timer{group, now + pollInterval})
 	}
 }

@@ -12,8 +12,8 @@ import (
 // No call tells where the save of a file set ends. These timers and patterns therefore only choose among states that
 // the set has had in this office.
 const (
-	// memberGap is the longest pause between two members of one save.
-	memberGap = 300 * time.Millisecond
+	// MemberGap is the longest pause between two members of one save, unless Office.MaySaveContinue allows more.
+	MemberGap = 300 * time.Millisecond
 	// maxDocumentGap is that pause in a long save of a document directory, whose calls may also wait for the hub.
 	maxDocumentGap = 3 * time.Second
 	// maxStepGap is the longest time from a deferred step, such as a deletion, to the next member of the same save.
@@ -73,12 +73,17 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, otherSets []namespace.SetID,
 	for _, other := range all {
 		firstTime, lastTime = min(firstTime, other.Records[0].AppendTime), max(lastTime, getAppendTime(other))
 	}
-	documentGap := min(max(lastTime-firstTime, memberGap), maxDocumentGap)
+	documentGap := min(max(lastTime-firstTime, MemberGap), maxDocumentGap)
 	if slices.ContainsFunc(all, (*oplog.Group).IsFull) {
 		documentGap = maxDocumentGap
 	}
 	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(all), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
-	if isIncomplete && now < d.advanceDeadline(state, all, now) && !group.Transfer.IsAwaited.Load() {
+	switch {
+	case group.Transfer.IsAwaited.Load():
+	case isIncomplete && now < d.advanceDeadline(state, all, now):
+		return nil
+	case d.isQuiet(all, state, now):
+		d.awaitQuietSet(group, state, together, now)
 		return nil
 	}
 	return together
@@ -255,5 +260,5 @@ func (d *Dispatcher) expectsMember(record *oplog.Record, now, documentGap time.D
 	activity := d.office.GetSetActivity(record)
 	// A suffix reveals a new set at its first member.
 	hasOtherMembers, age := activity == SetEdited || namespace.HasMultiFileSuffix(record.Key().Name), now-record.AppendTime
-	return activity >= SetWritten || hasOtherMembers && age < memberGap || id.Stem == "" && age < documentGap
+	return activity >= SetWritten || hasOtherMembers && age < MemberGap || id.Stem == "" && age < documentGap
 }

@@ -18,6 +18,7 @@ const (
 	ForPublication                // the new file in the edit session on the name
 	ForTemporary                  // the Temporary with the name
 	ForRetry                      // the second attempt of a call on the name, or after an outdated path if the name is empty
+	ForSetSave                    // the save of the file set of the name, whose expiry needs no action
 )
 
 // Timer measures for how long one user's application could have made its next call in a directory, and has not.

@@ -12,6 +12,7 @@ import (
 	"leasefs/internal/edge/editsession"
 	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/hubsession"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases/idle"
 	"leasefs/internal/edge/leases/namelocks"
@@ -49,6 +50,8 @@ type Scheduler struct {
 	changeFeed *changefeed.Receiver
 	acquirer   *acquire.Acquirer
 	commits    *Committer
+
+	earlyUploads earlyUploads
 }
 
 // NewScheduler returns a Scheduler with its collaborators.
@@ -133,6 +136,11 @@ func (s *Scheduler) IsBehindEarlierSaves(record *oplog.Record) bool {
 	return s.ordering.IsBehindEarlierSaves(record)
 }
 
+// MaySaveContinue implements committer.Office.
+func (s *Scheduler) MaySaveContinue(record *oplog.Record) bool {
+	return s.policy.MaySetSaveContinue(record)
+}
+
 // CanDelayCommit leaves twice byteCount free for what is written during the upload.
 func (s *Scheduler) CanDelayCommit(byteCount uint64) bool {
 	_, freeBytes := s.config.Content.GetUsage()
@@ -150,6 +158,7 @@ func (s *Scheduler) EstimateUploadWindow(hubTime time.Duration) uint64 {
 // StartCommit implements committer.Office.
 func (s *Scheduler) StartCommit(groups []*oplog.Group) {
 	for _, group := range groups {
+		s.policy.DivertFailedSetSaves(group)
 		for _, record := range group.Records {
 			if session := s.edits.GetSession(record.Key()); session != nil && session.State().IsTemporary() && !record.IsDeletion() {
 				s.lifecycle.NotifySession(session, editsession.Publish, 0) // it has lasted, and gets a lease like any other name
@@ -225,6 +234,10 @@ func (s *Scheduler) isMemberBeingWritten(key namespace.Key) bool {
 		return false
 	}
 	idleTime := time.Duration(s.monitor.ReadWallTime() - max(written.WriteTime(), written.Inode().GetChangeTime()))
+	timeout := memberWriteTimeout
+	if s.sets.IsDependentMember(key) {
+		timeout = idletime.SetSaveGap
+	}
 	return workingcopy.Get(written).IsSaving() || workingcopy.Get(written).ActiveWriteCount() > 0 ||
-		workingcopy.Get(written).HasUnpublishedChanges() && idleTime < memberWriteTimeout
+		workingcopy.Get(written).HasUnpublishedChanges() && idleTime < timeout
 }

@@ -238,6 +238,7 @@ func TestBurstTakesNoFileThatIsOpenOrWasJustInUse(t *testing.T) {
 		_, err := f.perth.as(2).tryOpen(parts[8], forWriting)
 		f.requireRefusal(err, "leeds")
 		holder.saveAndClose("later", writer)
+		f.waitForSetSaves()
 		require.Equal(t, "saved", f.perth.as(2).read(parts[10]))
 		// A lease that was taken ahead goes back on request.
 		require.LessOrEqual(t, f.measure(func() { holder.editAll(parts[7]) }), leaseMove+roundTrip)

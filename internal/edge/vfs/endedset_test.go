@@ -59,6 +59,7 @@ func TestMembersOfALargeSetAreRecalledTogether(t *testing.T) {
 		handle, _ := alice.edit("Site.gdb/own")
 		f.cutUntilRegrant()
 		alice.saveAndClose("aaa", handle)
+		f.waitForSetSaves()
 		f.healAndCommit()
 		require.Equal(t, "aaa", bob.read("Site.gdb/own"))
 	})

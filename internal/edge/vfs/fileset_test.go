@@ -13,6 +13,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/outbox/replay"
 	"leasefs/internal/edge/replica"
@@ -115,6 +116,9 @@ func (f *testCluster) cutUntilRegrant() {
 	f.leeds.IsCut = true
 	f.world.Sleep(regrantWait)
 }
+
+// waitForSetSaves lets the saves of file sets end, after which a connected office commits them.
+func (f *testCluster) waitForSetSaves() { f.world.Sleep(idletime.SetSaveGap + time.Second) }
 
 func (f *testCluster) healAndCommit() {
 	f.leeds.IsCut = false
@@ -252,6 +256,7 @@ func TestBranchStartsAnotherWholeCopyOnceAnotherUserEditsTheFirst(t *testing.T) 
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
 		alice.saveAndSync("aa1", handles...)
+		f.waitForSetSaves()
 		f.healAndCommit()
 		bob.rewrite("bb2", slices.Min(bob.listFiles("", filesystem.RootNode)))
 		alice.saveAndClose("aa2", handles[0])
@@ -504,6 +509,7 @@ func TestBranchWhoseRemovalWasLostInACrashEnds(t *testing.T) {
 		handle := alice.openAll("Roads.shp")[0]
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
+		f.waitForSetSaves()
 		f.healAndCommit()
 		branch := slices.DeleteFunc(f.leeds.listSaveRecords(), func(record replica.Record) bool { return !strings.HasPrefix(record.Key, "s/b/") })
 		require.NotEmpty(t, branch)
@@ -554,6 +560,7 @@ func TestCommitThatArrivesAfterTheRegrantKeepsItsWholeSet(t *testing.T) {
 			return 0
 		}
 		alice.rewrite("aaa", "Roads.shp")
+		f.waitForSetSaves()
 		f.world.Sleep(regrantWait)
 		bob.rewrite("bbb", shapefile...)
 		f.waitUntilConverged()
@@ -673,6 +680,7 @@ func TestSavesAndBranchOfASetAreOneSalvageUnit(t *testing.T) {
 		handles := alice.openAll("Roads.shp", "Roads.shx", "plan.dwg")
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
+		f.waitForSetSaves()
 		f.healAndCommit()
 		f.leeds.IsCut = true
 		alice.saveAndSync("aaa", handles...)
@@ -692,6 +700,7 @@ func TestOfficeNeedsReplacedVersionsUntilItsSetIsCopied(t *testing.T) {
 		require.False(t, alice.fs.NeedsReplacedVersions())
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.dbf")
+		f.waitForSetSaves()
 		f.healAndCommit()
 		require.True(t, alice.fs.NeedsReplacedVersions())
 		alice.saveAndSync("aaa", handle)

@@ -94,6 +94,7 @@ func TestReaderGetsNoDirectoryOfASaveBeforeTheOthers(t *testing.T) {
 		f.perth.IsCut = true
 		f.world.Sleep(10 * time.Second)
 		alice.saveAndClose("new", alice.openAll(paths...)...)
+		f.waitForSetSaves()
 		f.world.Sleep(10 * time.Second)
 		f.perth.DelayResponse = func(request *api.HubRequest) time.Duration {
 			if watch := request.GetWatch(); watch != nil && watch.GetShard() == laggingShard {

@@ -130,6 +130,7 @@ func TestMemberThatABranchDeletesLeavesNoOpenConflict(t *testing.T) {
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", "Roads.shp")
 		alice.saveAndSync("aaa", handles...)
+		f.waitForSetSaves()
 		f.healAndCommit()
 		require.Len(t, f.readConflictCopies(), 2)
 		alice.unlink("Roads.dbf")

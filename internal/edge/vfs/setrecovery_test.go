@@ -117,6 +117,7 @@ func TestBranchHasTheGroupThatLeftTheLogJustBeforeACrash(t *testing.T) {
 			return 0
 		}
 		alice.rewrite("aa1", "Roads.shx")
+		f.waitForSetSaves()
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("aa2", "Roads.shp")
 		f.cutUntilRegrant()
@@ -126,6 +127,7 @@ func TestBranchHasTheGroupThatLeftTheLogJustBeforeACrash(t *testing.T) {
 		f.leeds.restart()
 		f.cutUntilRegrant()
 		bob.rewrite("bbb", shapefile...)
+		f.waitForSetSaves()
 		f.healAndCommit()
 		f.requireSets(map[string]string{
 			"Roads.shp": "bbb", "Roads.shx": "bbb", "Roads.dbf": "bbb", "Roads~1.shp": "aa2", "Roads~1.shx": "aa1", "Roads~1.dbf": "old",

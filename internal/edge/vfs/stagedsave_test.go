@@ -277,6 +277,7 @@ func TestSaveThatTheHubCanNeverCommitLeavesItsSetUnlocked(t *testing.T) {
 		}
 		f.world.Sleep(10 * time.Second)
 		alice.rewrite("old", paths...)
+		f.waitForSetSaves()
 		f.world.Sleep(10 * time.Second)
 		f.leeds.IsCut = true
 		alice.rewrite("new", paths...)

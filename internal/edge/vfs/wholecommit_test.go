@@ -38,6 +38,7 @@ func TestLookupBringsNoMemberAheadOfItsCommit(t *testing.T) {
 				f.perth.delayFeedBy(20 * time.Second)
 				alice.revise(paths[0], "saved")
 				alice.write(paths[1], "saved")
+				f.leeds.Process.Go(func() { _ = f.leeds.fs.WaitCommitted(time.Second) }) // ends the wait for further members
 				f.world.Sleep(6 * time.Second)
 				if isCut {
 					f.perth.cutAfter(time.Second)
@@ -99,7 +100,10 @@ func TestListingHasNoPartOfACommit(t *testing.T) {
 					} else if !isSaved {
 						isSaved, saveTime = true, f.world.Now()
 						quito.delayFeedBy(20 * time.Second)
-						f.leeds.Process.Go(func() { alice.rewrite("saved", "Site.gdb/a", "Site.gdb/z") })
+						f.leeds.Process.Go(func() {
+							alice.rewrite("saved", "Site.gdb/a", "Site.gdb/z")
+							_ = f.leeds.fs.WaitCommitted(time.Second) // ends the wait for further members
+						})
 					}
 					return max(saveTime+2*time.Second-f.world.Now(), 0) // each further page follows the commit, whichever listing asks first
 				}

@@ -176,8 +176,10 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	markers.LoadWriteMarkers()
 	editDriver.LoadSessions()
 	commitOrder.RecoverCriticalSections()
+	policy.RecoverSetSaves()
 	flushes.PublishFlushRecords()
 	editDriver.RecoverSessions()
+	flushes.NoteInterruptedSets()
 	fileLocks.ReturnInheritedLockLeases()
 
 	timerRouter.StartTimers()

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"leasefs/api"
 	"leasefs/internal/core/identifier"
 	"leasefs/internal/core/namespace"
@@ -36,8 +34,6 @@ type Branches struct {
 	tree       *tree.Tree
 	edits      *edits.Table
 	sets       *Index
-
-	saves *simplelru.LRU[setSaver, *setSave]
 }
 
 // NewBranches returns a Branches with its collaborators.
@@ -47,7 +43,7 @@ func NewBranches(
 ) *Branches {
 	return &Branches{
 		config: config, catalog: catalog, log: log, leaseTable: leaseTable, fileSets: fileSets, dispatcher: dispatcher, monitor: monitor,
-		hub: hub, tree: tree, edits: edits, sets: sets, saves: newSetSaves(),
+		hub: hub, tree: tree, edits: edits, sets: sets,
 	}
 }
 

@@ -18,14 +18,12 @@ import (
 func (d *Driver) FollowsTree(op *call.Operation, key namespace.Key) bool {
 	branch := d.fileSets.FindBranch(key)
 	return d.tree.IsBranchDirectory(key) || branch.GetTreeID() != "" && d.tree.IsOnBranch(key) && namespace.IsDocumentSubdirectory(key.Name) &&
-		(d.ContinuesSetSave(op, key) ||
+		(d.policy.ContinuesSetSave(op, key) ||
 			slices.ContainsFunc(d.sets.ListBranchSessions(branch), func(edited *edits.Session) bool { return edited.State().IsOpenBy(op.UID) && edited.State().HasHandle() }))
 }
 
-// ContinuesSetSave is filesets.Branches.ContinuesSave.
-func (d *Driver) ContinuesSetSave(op *call.Operation, key namespace.Key) bool {
-	return d.branches.ContinuesSave(op, key)
-}
+// NoteSetStep is apppolicy.Policy.NoteSetStep.
+func (d *Driver) NoteSetStep(record *oplog.Record) { d.policy.NoteSetStep(record) }
 
 // DrainBranch hastens the end of the branch of key, if IsBranchEnding.
 func (d *Driver) DrainBranch(key namespace.Key) {
@@ -77,7 +75,7 @@ func (d *Driver) DrainStalledRemovals(keys []namespace.Key) {
 // IsCommitDeferred reports whether record is a step of a save that other offices must not see by itself.
 func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 	key := record.Key()
-	if d.HasSharedWriter(record) {
+	if d.HasSharedWriter(record) || d.policy.AwaitsRepeatedSave(record) {
 		return true
 	}
 	if d.log.GetLast(key) != record {

@@ -77,7 +77,7 @@ func (a *Appender) AppendRecords(records []*oplog.Record, endsGroup bool, otherW
 	for _, record := range records {
 		record.Mutation.EpochPosition = cmp.Or(record.Mutation.GetEpochPosition(), a.edits.GetEpochPosition(record.Key()))
 		record.KeepsContents = namespace.HaveSameContents(a.tree.GetView(record.Key()).Inode, record.Mutation.GetInode())
-		a.branches.NoteSaveStep(record)
+		a.lifecycle.NoteSetStep(record)
 		a.lifecycle.NoteLeaseUse(record, a.tree.GetView(record.Key()).Inode)
 	}
 	a.lastPosition = a.log.Append(records, endsGroup, otherWrites...)

@@ -136,6 +136,7 @@ func (o *Order) hasUncommittedSave(uid uint32, sequence uint64, isMatch func(*op
 			break
 		}
 		if record.Mutation.GetUser().GetUid() == uid && !record.Mutation.GetCompanion() && isMatch(record) && canCommit(record.Group()) {
+			o.policy.HastenSetSaves(record)
 			return true
 		}
 	}

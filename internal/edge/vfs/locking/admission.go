@@ -44,7 +44,7 @@ func (l *Locker) followsBranch(op *call.Operation, name *call.Name) (bool, error
 	if op.ReadsContent && own != nil && own.State().HasHandle() && !slices.ContainsFunc(sessions, func(edited *edits.Session) bool { return edited.HasWriterOf(op.Client) }) {
 		return false, nil // a second program begins a new edit, so the rule for a single document applies
 	}
-	if l.lifecycle.ContinuesSetSave(op, name.Key) {
+	if l.policy.ContinuesSetSave(op, name.Key) {
 		return true, nil
 	}
 	for _, edited := range sessions {

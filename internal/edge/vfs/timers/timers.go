@@ -62,5 +62,6 @@ func (r *Router) deliverExpiry(timer *idletime.Timer) {
 		r.policy.ReviewTemporary(timer.Key())
 	case idletime.ForRetry:
 		r.retries.ExpireRetry(timer)
+	case idletime.ForSetSave: // the dispatcher polls
 	}
 }

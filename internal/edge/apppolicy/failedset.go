@@ -1,0 +1,76 @@
+package apppolicy
+
+import (
+	"slices"
+	"time"
+
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/edits"
+	"leasefs/internal/edge/idletime"
+	"leasefs/internal/edge/oplog"
+)
+
+// If the save of one member fails, the members before it are half a save. They wait for their user to repeat it, and otherwise go
+// to a copy of the set, so that the original stays as its last whole save has left it.
+
+// maxFailedSaveDelay bounds that wait while the user has a member open.
+const maxFailedSaveDelay = time.Hour
+
+// memberFailure is the loss of a user's writes to one member.
+type memberFailure struct {
+	key  namespace.Key
+	time time.Duration
+}
+
+// isEndedBy reports whether step saves the member after all, or is a later attempt of the program. The steps with which it aborts
+// are none. f may be nil.
+func (f *memberFailure) isEndedBy(step *oplog.Record, now time.Duration) bool {
+	return f != nil && (now-f.time > idletime.Linger || step.Key() == f.key && step.Draft.GetSize() > 0)
+}
+
+// NoteFailedMember follows the failure or the loss of the writes of the user uid to key. If the save in progress has reached
+// that member already, it was whole, and the writes have begun another.
+func (p *Policy) NoteFailedMember(key namespace.Key, uid uint32) {
+	if !p.hasSetLease(key) {
+		return
+	}
+	save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(key), uid})
+	if save != nil && !save.members[key] && (save.hasSeveralMembers || key != save.timer.Key()) && p.log.GetLast(save.timer.Key()) != nil {
+		save.failure = &memberFailure{key, p.monitor.Now()}
+	}
+}
+
+// findFailedSetSave returns the save that record belongs to if that has failed, and otherwise nil.
+func (p *Policy) findFailedSetSave(record *oplog.Record) *setSave {
+	if _, isMember := record.SetID(); !isMember || !p.hasSetLease(record.Key()) {
+		return nil
+	}
+	if save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}); save != nil && save.failure != nil {
+		return save
+	}
+	return nil
+}
+
+// AwaitsRepeatedSave reports whether the commit of record waits for the repetition of a failed save.
+func (p *Policy) AwaitsRepeatedSave(record *oplog.Record) bool {
+	save := p.findFailedSetSave(record)
+	if save == nil || p.IsDraining() || record.Group().Transfer.IsAwaited.Load() {
+		return false
+	}
+	id, _ := record.SetID()
+	age := p.monitor.Now() - save.failure.time
+	return age < idletime.StalledSaveTimeout || age < maxFailedSaveDelay &&
+		slices.ContainsFunc(p.sets.ListDocumentSessions(id), func(edited *edits.Session) bool { return edited.State().IsOpenBy(save.timer.UID) })
+}
+
+// DivertFailedSetSaves precedes the commit of group, and sends its sets to their copies if it has a part of a failed save.
+func (p *Policy) DivertFailedSetSaves(group *oplog.Group) {
+	for _, record := range slices.Clone(group.Records) {
+		if save := p.findFailedSetSave(record); save != nil {
+			save.failure = nil
+			p.hints.Stop(&save.timer, p.monitor.Now()) // a later save does not continue it
+			id, _ := record.SetID()
+			p.branches.KeepBranch(id)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package apppolicy
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/call"
+	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/idletime"
+	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/oplog"
+)
+
+// No call tells where the save of a file set ends, and a program may have no member open between two of its steps. A save therefore
+// lasts until its user has saved no member for idletime.SetSaveGap. Until then it does not commit, and does not leave its branch.
+
+const maxSetSaves = 16384
+
+// setSaver is a user who saves a document.
+type setSaver struct {
+	document filesets.DocumentID
+	uid      uint32
+}
+
+// setSave is a user's latest save of a document.
+type setSave struct {
+	timer             idletime.Timer      // runs from the last step until the save ends
+	client            filesystem.ClientID // of the last step
+	stepTime          time.Duration
+	hasSeveralMembers bool
+	// members are those saved since the last pause, or since the program last returned to one of them.
+	members map[namespace.Key]bool
+	failure *memberFailure // nil unless the save is known to be incomplete
+}
+
+// setSaves has the saves of file sets that may be in progress.
+type setSaves struct {
+	bySaver *simplelru.LRU[setSaver, *setSave]
+	// hastenTimes has, by UID, the time up to which saves do not wait for a further member.
+	hastenTimes map[uint32]time.Duration
+}
+
+func (p *Policy) initSetSaves() {
+	p.setSaves.hastenTimes = map[uint32]time.Duration{}
+	p.setSaves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(_ setSaver, evicted *setSave) { // fails only for a size below 1
+		p.hints.Stop(&evicted.timer, p.monitor.Now())
+	})
+}
+
+// findSetSave returns the save by the user uid of the document that key belongs to, or nil if none is in progress.
+func (p *Policy) findSetSave(key namespace.Key, uid uint32) *setSave {
+	if save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(key), uid}); save != nil && save.timer.IsRunning() {
+		return save
+	}
+	return nil
+}
+
+// isSaveStep is false for a journal, which is saved with each transaction and so shows no progress from member to member.
+func isSaveStep(record *oplog.Record) bool {
+	_, isMember := record.SetID()
+	name := record.Key().Name
+	return isMember && !record.KeepsContents && record.Mutation.GetSharedSet() == nil && !namespace.IsJournalName(name) && !namespace.HasMutexExtension(name)
+}
+
+// hasSetLease reports whether key is a member of a format whose members share one lease, and are valid only together.
+func (p *Policy) hasSetLease(key namespace.Key) bool {
+	return p.sets.IsDependentMember(key) || p.config.Patterns.GetSetRules().HasMultiFileSuffix(key.Name)
+}
+
+// NoteSetStep precedes the append of record. A change of only named streams, such as a viewer makes, is no step.
+func (p *Policy) NoteSetStep(record *oplog.Record) {
+	if previous, inode := p.tree.GetView(record.Key()).Inode, record.Mutation.GetInode(); previous == nil || inode == nil || nodes.GetContentID(previous) != nodes.GetContentID(inode) {
+		p.addSetStep(record, false)
+	}
+}
+
+// RecoverSetSaves lets the saves continue that the end of the previous primary term may have interrupted.
+func (p *Policy) RecoverSetSaves() {
+	saveTimes := map[setSaver]int64{}
+	for record := range p.log.Records {
+		saveTime := record.Mutation.GetSaveTime()
+		if isSaveStep(record) && (!record.Group().IsSealed || record.Group().IsFull()) && time.Duration(p.monitor.ReadWallTime()-saveTime) < idletime.StalledSaveTimeout {
+			saver := setSaver{p.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}
+			p.addSetStep(record, time.Duration(saveTime-saveTimes[saver]) > idletime.Linger)
+			saveTimes[saver] = saveTime
+		}
+	}
+}
+
+func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
+	if !isSaveStep(record) {
+		return
+	}
+	key, now := record.Key(), p.monitor.Now()
+	if id, _ := record.SetID(); !p.hasSetLease(key) && p.fileSets.GetBranch(id) == nil && len(p.fileSets.ListEditedNames(id)) < 2 {
+		return
+	}
+	saver := setSaver{p.sets.FindDocumentID(key), record.Mutation.GetUser().GetUid()}
+	save, _ := p.setSaves.bySaver.Get(saver)
+	if save == nil || !save.timer.IsRunning() {
+		save = &setSave{members: map[namespace.Key]bool{}}
+		p.setSaves.bySaver.Add(saver, save)
+	} else if key != save.timer.Key() {
+		save.hasSeveralMembers = true
+	}
+	if followsPause || p.hints.MeasureIdleTime(&save.timer, now) > idletime.Linger || key != save.timer.Key() && save.members[key] ||
+		len(save.members) >= namespace.MaxSetMembers {
+		clear(save.members)
+	}
+	if record.Draft.GetSize() > 0 { // a member that is emptied or deleted has its contents still to come
+		save.members[key] = true
+	}
+	if save.failure.isEndedBy(record, now) {
+		save.failure = nil
+	}
+	p.hints.Stop(&save.timer, now)
+	save.timer = idletime.Timer{Purpose: idletime.ForSetSave, DirectoryID: key.DirectoryID, Name: key.Name, UID: saver.uid}
+	save.client, save.stepTime = filesystem.ClientID(record.Mutation.GetClient()), now
+	p.nameLocks.RestartTimer(&save.timer, idletime.SetSaveGap)
+}
+
+// ContinuesSetSave reports whether op changes key as a further step of its user's save of other members. A call that loads
+// the member must also come from the same client, and the save must not have reached that member yet. Otherwise it begins a new edit.
+func (p *Policy) ContinuesSetSave(op *call.Operation, key namespace.Key) bool {
+	save := p.findSetSave(key, op.UID)
+	return save != nil && (save.hasSeveralMembers || key != save.timer.Key()) && (!op.ReadsContent || save.client == op.Client && !save.members[key])
+}
+
+// MaySetSaveContinue reports whether the commit of record waits for a further member of its set.
+func (p *Policy) MaySetSaveContinue(record *oplog.Record) bool {
+	if _, isMember := record.SetID(); !isMember || !p.hasSetLease(record.Key()) {
+		return false
+	}
+	uid := record.Mutation.GetUser().GetUid()
+	hastenTime, isHastened := p.setSaves.hastenTimes[uid]
+	save := p.findSetSave(record.Key(), uid)
+	return save != nil && (!isHastened || save.stepTime > hastenTime)
+}
+
+// HastenSetSaves precedes a wait for record on behalf of a lock that its user has since taken or released, which marks the end of that user's saves.
+func (p *Policy) HastenSetSaves(record *oplog.Record) {
+	if !record.Group().IsSealed && p.MaySetSaveContinue(record) {
+		p.setSaves.hastenTimes[record.Mutation.GetUser().GetUid()] = p.monitor.Now()
+		p.dispatcher.WakeQuietSets()
+	}
+}
