@@ -33,6 +33,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Edit sessions as a state machine](edit-session-state-machine.md) †
 - [Acknowledged calls are final](acknowledged-calls.md)
 - [Saves that fail or are interrupted](failed-saves.md)
+- [Where the save of a file set ends](end-of-a-set-save.md)
 - [A refusal is not a crash](refusals.md)
 - [A program cannot replace a database that it failed to open](unread-databases.md)
 - [What a rejected commit group keeps](rejected-groups.md)
