@@ -3,8 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
-	"os/user"
-	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +36,7 @@ type edge struct {
 	packs       *bulk.Client
 	content     *filestore.Store
 	machine     *pair.Machine
+	userNames   sync.Map                       // a cachedName by UID
 	samba       *smb.Server                    // nil without an SMB export
 	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
 }
@@ -181,20 +181,6 @@ func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {
 
 		EstimateUploadWindow: func(hubTime time.Duration) uint64 { return e.packs.EstimateLink().ComputeUploadWindow(hubTime) },
 	}
-}
-
-// findUserName returns the UID in decimal if it has no name.
-func (e *edge) findUserName(uid uint32) string {
-	if e.samba != nil {
-		if name := e.samba.FindUserName(uid); name != "" {
-			return name
-		}
-	}
-	number := strconv.FormatUint(uint64(uid), 10)
-	if account, err := user.LookupId(number); err == nil {
-		return account.Username
-	}
-	return number
 }
 
 func (e *edge) describe() *admin.EdgeStatus {

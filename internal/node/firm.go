@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"os/user"
 	"path/filepath"
-	"strconv"
 
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer"
@@ -99,18 +97,6 @@ func (e *edge) removeQuota(client *filer.Client, request admin.QuotaRequest) (ad
 	}
 	defer e.refreshQuotas()
 	return e.firm.RemoveQuota(request)
-}
-
-func (e *edge) findUIDs(name string) (uids []uint32) {
-	if e.samba != nil {
-		uids = e.samba.FindUIDs(name)
-	}
-	if account, err := user.Lookup(name); err == nil {
-		if uid, err := strconv.ParseUint(account.Uid, 10, 32); err == nil && e.config.AdmitsUnixAccount(uint32(uid)) {
-			uids = append(uids, uint32(uid))
-		}
-	}
-	return uids
 }
 
 func (p *process) startBurstDetection(hubNode *hub.Node) {

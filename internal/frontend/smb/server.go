@@ -18,24 +18,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"leasefs/internal/frontend/fuse/procinfo"
 )
 
-const (
-	restartDelay   = time.Second
-	maxCachedNames = 10_000
-)
+const restartDelay = time.Second
 
 // Server supervises Samba. It can be started again after Stop.
 type Server struct {
-	config      Config
-	prepared    *instance                // see prepareStateDirectory; nil if that has failed
-	current     atomic.Pointer[instance] // nil while stopped
-	domainNames *lru.Cache[uint32, string]
-	shareList   shareList
+	config    Config
+	prepared  *instance                // see prepareStateDirectory; nil if that has failed
+	current   atomic.Pointer[instance] // nil while stopped
+	shareList shareList
 
 	mutex          sync.Mutex // serializes Start and Stop
 	stopSupervisor func()     // nil while stopped
@@ -71,8 +66,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		config.Logger.Error("preparing Samba or joining the domain failed, and is repeated when Samba starts", "error", err)
 	}
-	domainNames, err := lru.New[uint32, string](maxCachedNames)
-	return &Server{config: config, prepared: prepared, domainNames: domainNames}, err
+	return &Server{config: config, prepared: prepared}, nil
 }
 
 // Start exports what is mounted at the mount point now, and returns once the share can be opened or startContext ends.

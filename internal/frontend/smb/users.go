@@ -97,15 +97,14 @@ func (s *Server) FindUIDs(name string) (uids []uint32) {
 }
 
 // FindUserName returns the name of a local or domain user, or "" if uid is neither.
-// The first call for a domain user waits for winbind, which has the name from the user's logon.
+// For a domain user it waits for winbind, which has the name from the user's logon.
 func (s *Server) FindUserName(uid uint32) string {
 	if user := s.findLocalUser(uid); user != nil {
 		return user.Name
 	}
 	current := s.current.Load()
-	name, isCached := s.domainNames.Get(uid)
-	if isCached || current == nil || s.config.Domain == nil || uid < ntacl.FirstDomainID {
-		return name
+	if current == nil || s.config.Domain == nil || uid < ntacl.FirstDomainID {
+		return ""
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), userNameTimeout)
 	defer cancel()
@@ -114,8 +113,6 @@ func (s *Server) FindUserName(uid uint32) string {
 		s.config.Logger.Warn("domain user has no name", "uid", uid, "error", err)
 		return ""
 	}
-	name, _, _ = strings.Cut(string(account), ":")
-	name = name[strings.LastIndexByte(name, '\\')+1:]
-	s.domainNames.Add(uid, name)
-	return name
+	name, _, _ := strings.Cut(string(account), ":")
+	return name[strings.LastIndexByte(name, '\\')+1:]
 }

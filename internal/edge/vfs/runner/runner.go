@@ -6,7 +6,6 @@ package runner
 import (
 	"errors"
 	"strings"
-	"sync"
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
@@ -42,8 +41,6 @@ type Runner struct {
 	lifecycle *lifecycle.Driver
 	resolver  *locking.Resolver
 	locker    *locking.Locker
-
-	userNames sync.Map // uid to name
 }
 
 // New returns a Runner with its collaborators.
@@ -95,12 +92,8 @@ func (r *Runner) Run(caller filesystem.Caller, body func(*call.Operation) error)
 
 // RunChange executes a call on behalf of a named user, with the mutex held.
 func (r *Runner) RunChange(caller filesystem.Caller, body func(*call.Operation) error) error {
-	name, isKnown := r.userNames.Load(caller.UID)
-	if !isKnown {
-		name = strings.ToValidUTF8(r.config.GetUserName(caller.UID), "_") // protobuf encodes no other string
-		r.userNames.Store(caller.UID, name)
-	}
-	return r.runAs(caller, &api.User{Office: r.config.Office, Uid: caller.UID, Name: name.(string)}, body)
+	name := strings.ToValidUTF8(r.config.GetUserName(caller.UID), "_") // protobuf encodes no other string
+	return r.runAs(caller, &api.User{Office: r.config.Office, Uid: caller.UID, Name: name}, body)
 }
 
 func (r *Runner) runAs(caller filesystem.Caller, user *api.User, body func(*call.Operation) error) (err error) {
