@@ -27,7 +27,7 @@ func (e *edge) setShares(shares []*api.Share) {
 	}
 	if err := e.samba.SetShares(slices.DeleteFunc(slices.Clone(shares), func(share *api.Share) bool {
 		return !sharerules.AdmitsOffice(share, e.config.Office) || e.checkSharePath(share) != nil
-	})); err != nil {
+	}), e.firm.Patterns().GetSetRules().ListLogSuffixes()); err != nil {
 		e.logger.Warn("Samba has not taken the changed shares yet", "error", err)
 	}
 }

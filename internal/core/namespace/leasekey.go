@@ -53,6 +53,14 @@ func (r *SetRules) MayBeShared(name string) bool {
 	})
 }
 
+// ListLogSuffixes returns the suffixes of the logs of all sets.
+func (r *SetRules) ListLogSuffixes() (suffixes []string) {
+	for _, set := range r.sets {
+		suffixes = append(suffixes, set.LogSuffixes...)
+	}
+	return suffixes
+}
+
 // IsShared reports whether the set has logs, so that its lease moves between the calls of users in several offices.
 func (p SetProfile) IsShared() bool { return len(p.LogSuffixes) > 0 }
 

@@ -155,7 +155,7 @@ func prepareStateDirectory(config Config) (*instance, error) {
 	config.MountPoint = config.StateDirectory // nothing is mounted yet, and nothing is exported
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	started, err := startSandbox(&config, listSections(&config, nil))
+	started, err := startSandbox(&config, listSections(&config, nil, nil))
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,22 +21,28 @@ const (
 	messageCloseShare    = 0x0302
 )
 
+// specialCharacterPattern matches each character that smb.conf may not take literally.
+var specialCharacterPattern = regexp.MustCompile(`[^\pL\pN._-]`)
+
 // section is a share in smb.conf.
 type section struct {
 	Name, Path           string
 	IsReadOnly, IsHelper bool
 	// IsRemoved keeps the name unavailable. A process of Samba would go on serving a share that only vanishes from the file.
 	IsRemoved bool
+	// UncachedPatterns is the value of "veto oplock files". A change applies to later connections, and ends none.
+	UncachedPatterns string
 }
 
 // shareList has the shares that Samba is to serve.
 type shareList struct {
-	mutex  sync.Mutex // held while they are written to an instance
-	shares []*api.Share
+	mutex            sync.Mutex // held while they are written to an instance
+	shares           []*api.Share
+	uncachedSuffixes []string
 }
 
 // listSections omits invalid shares. One that has the name of config.ShareName takes its place.
-func listSections(config *Config, shares []*api.Share) []section {
+func listSections(config *Config, shares []*api.Share, uncachedSuffixes []string) []section {
 	sections := []section{{Name: sharerules.HelperName, Path: sharePath, IsHelper: true}, {Name: config.ShareName, Path: sharePath}}
 	for _, share := range shares {
 		if sharerules.Validate(share) == nil {
@@ -43,17 +50,24 @@ func listSections(config *Config, shares []*api.Share) []section {
 			sections = append(sections, section{Name: share.Name, Path: path.Join(sharePath, share.Path), IsReadOnly: share.IsReadOnly})
 		}
 	}
+	patterns := "/"
+	for _, suffix := range uncachedSuffixes {
+		patterns += "*" + specialCharacterPattern.ReplaceAllString(suffix, "?") + "/"
+	}
+	for index := range sections {
+		sections[index].UncachedPatterns = patterns
+	}
 	return sections
 }
 
 // SetShares exports shares beside the configured one, now or from the next start. It disconnects the clients of a share that has
-// changed or ended. After an error, the next call tries again.
-func (s *Server) SetShares(shares []*api.Share) error {
+// changed or ended. After an error, the next call tries again. Clients may not cache the files with one of uncachedSuffixes.
+func (s *Server) SetShares(shares []*api.Share, uncachedSuffixes []string) error {
 	s.shareList.mutex.Lock()
 	defer s.shareList.mutex.Unlock()
-	s.shareList.shares = shares
+	s.shareList.shares, s.shareList.uncachedSuffixes = shares, uncachedSuffixes
 	if current := s.current.Load(); current != nil && current.isServing.Load() && !current.isEnding.Load() {
-		return current.reloadShares(listSections(&s.config, shares))
+		return current.reloadShares(listSections(&s.config, shares, uncachedSuffixes))
 	}
 	return nil
 }
@@ -61,13 +75,16 @@ func (s *Server) SetShares(shares []*api.Share) error {
 func (s *Server) listSections() []section {
 	s.shareList.mutex.Lock()
 	defer s.shareList.mutex.Unlock()
-	return listSections(&s.config, s.shareList.shares)
+	return listSections(&s.config, s.shareList.shares, s.shareList.uncachedSuffixes)
 }
 
 func (i *instance) reloadShares(sections []section) error {
 	var closedNames []string
 	for _, former := range i.sections {
-		if !former.IsRemoved && !slices.Contains(sections, former) {
+		if !former.IsRemoved && !slices.ContainsFunc(sections, func(kept section) bool {
+			kept.UncachedPatterns = former.UncachedPatterns
+			return kept == former
+		}) {
 			closedNames = append(closedNames, former.Name)
 		}
 		if !slices.ContainsFunc(sections, func(kept section) bool { return sharerules.IsSameName(kept.Name, former.Name) }) {

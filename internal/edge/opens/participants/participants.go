@@ -21,6 +21,7 @@ import (
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/leases"
 	"leasefs/internal/edge/monitor"
+	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/opens"
 )
 
@@ -95,9 +96,15 @@ func (t *Table) DescribeSet(member namespace.Key) *api.SharedSet {
 func (t *Table) HasWriter(leaseKey *api.Key) bool {
 	return leaseKey != nil && slices.ContainsFunc(t.listUses(namespace.DecodeKey(leaseKey)), func(use *Use) bool {
 		open := t.opens.Get(use.handle)
-		return open != nil && open.IsWriter() && !t.IsLost(use) &&
+		return open != nil && open.IsWriter() && t.isActiveHold(use) &&
 			min(t.monitor.Now()-use.startTime, time.Duration(t.monitor.ReadWallTime()-open.Node().WriteTime())) < MaxWriterIdleTime
 	})
+}
+
+// isActiveHold is false for a log handle, and for a hold whose changes can no longer reach the set: it is lost, or its edit session has been ended.
+func (t *Table) isActiveHold(use *Use) bool {
+	open := t.opens.Get(use.handle)
+	return !use.isLog && !t.IsLost(use) && (open == nil || open.Node().Link() != nodes.LinkOrphaned)
 }
 
 // GetBurstEnd returns when the participants' present burst of calls counts as finished, if no hold follows. It is zero without participants.
@@ -106,7 +113,7 @@ func (t *Table) GetBurstEnd(leaseKey namespace.Key) time.Duration {
 	if set == nil {
 		return 0
 	}
-	if slices.ContainsFunc(set.uses, func(use *Use) bool { return use.fence != 0 && !t.IsLost(use) }) {
+	if t.HasConfirmedHold(leaseKey) {
 		return t.monitor.Now() + idletime.HandOffDelay
 	}
 	return set.heldUntil
@@ -232,7 +239,7 @@ func (t *Table) NoteRejection(member namespace.Key) {
 // DelaysRecall reports whether a recall of leaseKey should wait for the participants, instead of being served or refused.
 func (t *Table) DelaysRecall(leaseKey namespace.Key) bool {
 	for _, use := range t.listUses(leaseKey) {
-		if !use.isLog && !t.IsLost(use) {
+		if t.isActiveHold(use) {
 			return t.monitor.Now()-use.startTime < MaxHoldWait
 		}
 	}
@@ -248,6 +255,11 @@ func (t *Table) MustYield(leaseKey namespace.Key, caller filesystem.Caller) bool
 	}
 	return recall.IsAccepted() ||
 		set.turnFence == t.leaseTable.GetFence(leaseKey) && t.monitor.Now()-max(recall.StartTime(), set.turnStart) > edits.MaxHandOffDelay
+}
+
+// HasConfirmedHold reports whether a hold keeps the lease of a set in this office.
+func (t *Table) HasConfirmedHold(leaseKey namespace.Key) bool {
+	return slices.ContainsFunc(t.listUses(leaseKey), func(use *Use) bool { return use.fence != 0 && t.isActiveHold(use) })
 }
 
 // TryLockLogs reports whether hold has become the only one that changes a log of its set, until UnlockLogs.

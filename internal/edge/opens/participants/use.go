@@ -18,6 +18,7 @@ type Use struct {
 	isLog     bool
 	isLost    bool
 	hasRead   atomic.Bool
+	lostWrite atomic.Pointer[error] // see NoteLostWrite
 	startTime time.Duration
 	fence     uint64 // of the set's lease; 0 for a log handle, an unconfirmed hold, and in a directory that the hub does not know
 
@@ -37,6 +38,17 @@ func (u *Use) IsLog() bool { return u.isLog }
 
 // NoteRead follows a read through the handle. It needs no mutex.
 func (u *Use) NoteRead() { u.hasRead.Store(true) }
+
+// NoteLostWrite records the failure of a write through a log handle that no call of the program has returned. It needs no mutex.
+func (u *Use) NoteLostWrite(cause error) { u.lostWrite.Store(&cause) }
+
+// CheckLostWrite returns the last argument of NoteLostWrite, or nil. It needs no mutex.
+func (u *Use) CheckLostWrite() error {
+	if cause := u.lostWrite.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
 
 func (u *Use) belongsTo(caller filesystem.Caller) bool {
 	return u.caller.UID == caller.UID && u.caller.Client == caller.Client

@@ -69,6 +69,34 @@ func (c *Calls) writeData(write func(filesystem.HandleID, []byte, int64) (int, e
 	return write(handle, data, offset)
 }
 
+// WriteMapped implements filesystem.FileSystem. The program sees a failure only when it flushes or closes the file.
+func (c *Calls) WriteMapped(handle filesystem.HandleID, data []byte, offset int64) (count int, err error) {
+	log, _ := c.findUse(handle)
+	if log == nil || !log.IsLog() {
+		return c.writeData(c.HandleCalls.WriteMapped, handle, data, offset)
+	}
+	if err = c.overwriteLog(log, handle, func(writer filesystem.HandleID) (err error) {
+		count, err = c.HandleCalls.Write(writer, data, offset)
+		return err
+	}); err != nil {
+		log.NoteLostWrite(err)
+		return 0, err
+	}
+	return count, nil
+}
+
+// ZeroRange implements filesystem.FileSystem.
+func (c *Calls) ZeroRange(handle filesystem.HandleID, offset, length uint64) error {
+	zeroRange := func(writer filesystem.HandleID) error { return c.HandleCalls.ZeroRange(writer, offset, length) }
+	log, err := c.checkHandle(handle)
+	if err != nil {
+		return err
+	} else if log != nil {
+		return c.overwriteLog(log, handle, zeroRange)
+	}
+	return zeroRange(handle)
+}
+
 // SetAttributes implements filesystem.FileSystem.
 func (c *Calls) SetAttributes(
 	caller filesystem.Caller, id filesystem.NodeID, handle filesystem.HandleID, change filesystem.Change,
@@ -119,8 +147,10 @@ func (c *Calls) Fsync(handle filesystem.HandleID) error {
 
 // saveChanges calls save unless handle is a log handle, whose changes are saved as they are made.
 func (c *Calls) saveChanges(handle filesystem.HandleID, save func(filesystem.HandleID) error) error {
-	if log, err := c.checkHandle(handle); log != nil || err != nil {
+	if log, err := c.checkHandle(handle); err != nil {
 		return err
+	} else if log != nil {
+		return log.CheckLostWrite()
 	}
 	return save(handle)
 }

@@ -61,7 +61,7 @@ func (c *Calls) reopenNewLog(caller filesystem.Caller, id filesystem.NodeID, cre
 }
 
 // beginLogHold blocks like beginHold. participant has opened handle, and caller makes the call.
-func (c *Calls) beginLogHold(participant, caller filesystem.Caller, handle filesystem.HandleID) (locked target, file *nodes.Node, err error) {
+func (c *Calls) beginLogHold(participant, caller filesystem.Caller, handle filesystem.HandleID, isChange bool) (locked target, file *nodes.Node, err error) {
 	caller.UID, caller.Client = participant.UID, participant.Client
 	err = c.runner.RunChange(caller, func(op *call.Operation) (err error) {
 		opened := c.opens.Get(handle)
@@ -69,7 +69,7 @@ func (c *Calls) beginLogHold(participant, caller filesystem.Caller, handle files
 			return filesystem.ErrBadHandle
 		}
 		file, locked.key = opened.Node(), opened.Node().Key()
-		if locked.hold, err = c.holder.beginHold(op, locked.key); err == nil && (locked.hold == nil || file.Link() != nodes.LinkCurrent) {
+		if locked.hold, err = c.holder.beginHold(op, locked.key, isChange); err == nil && (locked.hold == nil || file.Link() != nodes.LinkCurrent) {
 			return fmt.Errorf("the log %q has been moved, replaced or deleted; open it again", file.Inode().GetName())
 		}
 		return err
@@ -106,6 +106,16 @@ func (c *Calls) writeLog(log *participants.Use, handle filesystem.HandleID, data
 	return count, nil
 }
 
+// overwriteLog blocks. It is for the changes that cannot go to the end of the file, and so fails once their offsets may be outdated.
+func (c *Calls) overwriteLog(log *participants.Use, handle filesystem.HandleID, overwrite func(writer filesystem.HandleID) error) error {
+	return c.changeLog(log, handle, func(change *logChange) error {
+		if !change.isLocal || change.isReplaced {
+			return fmt.Errorf("%w: a change in place of a log that several offices write, which can only be emptied or appended to", filesystem.ErrInvalid)
+		}
+		return overwrite(change.writer)
+	})
+}
+
 // resizeLog blocks.
 func (c *Calls) resizeLog(log *participants.Use, handle filesystem.HandleID, size uint64) error {
 	return c.changeLog(log, handle, func(change *logChange) error {
@@ -139,7 +149,7 @@ func (c *Calls) changeLog(log *participants.Use, handle filesystem.HandleID, app
 }
 
 func (c *Calls) tryChangeLog(caller filesystem.Caller, log *participants.Use, handle filesystem.HandleID, apply func(*logChange) error) error {
-	locked, file, err := c.beginLogHold(caller, caller, handle)
+	locked, file, err := c.beginLogHold(caller, caller, handle, true)
 	if err != nil {
 		return err
 	}

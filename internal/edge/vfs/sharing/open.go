@@ -20,7 +20,7 @@ type target struct {
 func (c *Calls) beginOpen(op *call.Operation, key namespace.Key) (opened target, err error) {
 	_, isLog, isShared := c.participants.FindSet(key)
 	if opened = (target{key: key, isLog: isLog}); isShared && !isLog {
-		opened.hold, err = c.holder.beginHold(op, key)
+		opened.hold, err = c.holder.beginHold(op, key, false)
 	}
 	return opened, err
 }
@@ -130,7 +130,7 @@ func (c *Calls) LockRange(caller filesystem.Caller, handle filesystem.HandleID) 
 	} else if log == nil {
 		return c.opener.LockRange(caller, handle)
 	}
-	locked, _, err := c.beginLogHold(log.Caller(), caller, handle)
+	locked, _, err := c.beginLogHold(log.Caller(), caller, handle, false)
 	if err != nil {
 		return filesystem.RangeLock{}, err
 	}

@@ -65,14 +65,16 @@ func NewHolder(
 }
 
 // beginHold blocks while it is another office's turn. It returns nil if the caller of op is no participant of the set of member.
-func (h *Holder) beginHold(op *call.Operation, member namespace.Key) (*participants.Use, error) {
+// A change of a log runs under the kernel's lock of that file, which the office's other holds may need before they can end, so it does not wait for them.
+func (h *Holder) beginHold(op *call.Operation, member namespace.Key, isLogChange bool) (*participants.Use, error) {
 	leaseKey, _, _ := h.participants.FindSet(member)
 	if h.participants.FindLogHandle(leaseKey, op.Caller) == nil {
 		return nil, nil
 	}
 	if kernelcompat.MayWait(op) {
 		if err := h.hubCalls.WaitForHandOff(op, nil, h.monitor.Changed(), func() bool {
-			return !h.participants.MustYield(leaseKey, op.Caller) || h.retries.FindExpectedRetry(member) != nil
+			return !h.participants.MustYield(leaseKey, op.Caller) || h.retries.FindExpectedRetry(member) != nil ||
+				isLogChange && h.participants.HasConfirmedHold(leaseKey)
 		}); err != nil {
 			return nil, err
 		}
