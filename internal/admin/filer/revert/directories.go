@@ -1,9 +1,13 @@
 package revert
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/admin/filer/history"
@@ -32,17 +36,65 @@ func (d revertedDirectory) findLast(action api.Activity_Action) *api.Activity {
 	return nil
 }
 
+// getPresentPath returns the folded path that the user has left the directory with.
+func (d revertedDirectory) getPresentPath() string {
+	return foldPath(cmp.Or(d[0].DestinationPath, d[0].Path))
+}
+
+func (p *revertPlan) isRemovedDirectory(directoryID string) bool {
+	rows := p.directories[directoryID]
+	return rows != nil && rows.isRemoved()
+}
+
+// findOtherChange returns somebody else's last row with action of a directory, before end if that is set, or nil.
+func (p *revertPlan) findOtherChange(directoryID string, action api.Activity_Action, end *api.Activity) (last *api.Activity) {
+	for _, row := range p.otherDirectoryChanges[directoryID] {
+		if row.Action == action && (end == nil || isAfter(end, row)) {
+			last = selectLater(row, last)
+		}
+	}
+	return last
+}
+
+// findSeriesStart returns the user's oldest row of the directory of last that no other user's row with action separates from last.
+func (p *revertPlan) findSeriesStart(last *api.Activity, action api.Activity_Action) *api.Activity {
+	other := p.findOtherChange(last.DirectoryId, action, last)
+	for _, row := range slices.Backward(p.directories[last.DirectoryId]) {
+		if isAfter(row, other) {
+			return row
+		}
+	}
+	return last
+}
+
+// selectPermissionRows returns the ends of the user's last series of changes of the permissions of a directory, or nil.
+func (p *revertPlan) selectPermissionRows(directoryID string) (last, first *api.Activity) {
+	if last = p.directories[directoryID].findLast(api.Activity_PERMISSIONS); last != nil {
+		first = p.findSeriesStart(last, api.Activity_PERMISSIONS)
+	}
+	return last, first
+}
+
+// describeExposure returns "" unless somebody else has saved in the directory of row since, and after admits more users than before.
+func (p *revertPlan) describeExposure(row *api.Activity, before, after []*api.Inode) string {
+	save := p.lastOtherSaves[p.directories[row.DirectoryId].getPresentPath()]
+	if save == nil || isAfter(row, save) || !access.WidensSearch(before, after) {
+		return ""
+	}
+	return fmt.Sprintf("more users could read %q, which was %s", save.Spelling, describeChange(save))
+}
+
 // directoryReversion is the part of a reversion that finds, recreates, moves and removes directories.
 type directoryReversion struct {
 	reversion *reversion
 	view      *share.View
-	plan      revertPlan
+	plan      *revertPlan
 	opened    map[string]*share.Location // by the ID that a directory had
 	// pendingIDs has the directories that are yet to be recreated, removed, moved back or given their permissions.
 	pendingIDs map[string]bool
 }
 
-func newDirectoryReversion(parent *reversion, plan revertPlan) *directoryReversion {
+func newDirectoryReversion(parent *reversion, plan *revertPlan) *directoryReversion {
 	d := &directoryReversion{reversion: parent, view: parent.view, plan: plan, opened: map[string]*share.Location{}, pendingIDs: map[string]bool{}}
 	for directoryID, rows := range plan.directories {
 		isChanged := rows.findLast(api.Activity_RENAME) != nil || rows.findLast(api.Activity_PERMISSIONS) != nil
@@ -74,10 +126,15 @@ func (d *directoryReversion) openParent(row *api.Activity) (directory *share.Loc
 // recreateDirectory also accepts a directory that has the name already, as after an interrupted revert,
 // unless this revert is yet to change it, or it admits more users. It then returns filesystem.ErrExists.
 func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*share.Location, error) {
-	row := rows.getFirst()
+	row, permissions := d.plan.findSeriesStart(rows[0], api.Activity_RENAME), d.plan.findSeriesStart(rows[0], api.Activity_PERMISSIONS)
 	if rows.isNew() { // another user has had a file in it
-		row = rows[0]
+		row, permissions = rows[0], rows[0]
 	}
+	earlier := proto.CloneOf(row.Previous.GetInode())
+	if earlier == nil || permissions.Previous.GetInode() == nil {
+		return nil, history.ErrExpired
+	}
+	access.CopyPermissions(earlier, permissions.Previous.Inode)
 	parent, err := d.openParent(row)
 	if err != nil {
 		return nil, err
@@ -86,15 +143,13 @@ func (d *directoryReversion) recreateDirectory(rows revertedDirectory) (*share.L
 	switch {
 	case err != nil:
 		return nil, err
-	case row.Previous.GetInode() == nil:
-		return nil, history.ErrExpired
-	case directory.IsDirectory() && !d.pendingIDs[directory.GetDirectoryID()] && !access.WidensSearch([]*api.Inode{row.Previous.Inode}, []*api.Inode{directory.GetInode()}):
+	case directory.IsDirectory() && !d.pendingIDs[directory.GetDirectoryID()] && !access.WidensSearch([]*api.Inode{earlier}, []*api.Inode{directory.GetInode()}):
 		d.reversion.recordUnchanged()
 		return directory, nil
 	case directory.Attributes != nil:
 		return nil, directory.WrapError(filesystem.ErrExists)
 	}
-	attributes, err := d.view.FileSystem.RestoreDirectory(d.view.FsCaller, parent.Attributes.Node, row.Previous.Inode)
+	attributes, err := d.view.FileSystem.RestoreDirectory(d.view.FsCaller, parent.Attributes.Node, earlier)
 	if err != nil {
 		return nil, directory.WrapError(err)
 	}
@@ -190,15 +245,27 @@ func (d *directoryReversion) removeDirectory(directory *share.Location) bool {
 }
 
 func (d *directoryReversion) restorePermissions(directory *share.Location, rows revertedDirectory) {
-	last, earlier := rows.findLast(api.Activity_PERMISSIONS), rows.getFirst().Previous.GetInode()
+	last, first := d.plan.selectPermissionRows(directory.GetDirectoryID())
+	if last == nil {
+		return
+	}
+	earlier, other := first.Previous.GetInode(), d.plan.findOtherChange(last.DirectoryId, api.Activity_PERMISSIONS, nil)
+	if head := last.Head; head.GetInode().GetFileId() == last.DirectoryId && head.User.GetUid() != last.User.GetUid() && rows.findLast(api.Activity_RENAME) == nil {
+		other = selectLater(convertVersion(head, last), other) // an import has no row
+	}
+	exposure := d.plan.describeExposure(first, directory.ListInodes(), append(directory.Parent.ListInodes(), earlier))
+	if isAfter(last, other) && slices.ContainsFunc(rows, func(row *api.Activity) bool { return row.Action == api.Activity_PERMISSIONS && !isAfter(row, other) }) {
+		d.reversion.recordKept(directory.Path, "its permissions are reverted only as far as those of "+share.ConvertUser(other.User).String())
+	}
 	switch {
-	case last == nil:
 	case earlier == nil:
 		d.reversion.recordStep(directory.Path, false, history.ErrExpired)
 	case access.HaveEqualPermissions(earlier, directory.GetInode()):
 		d.reversion.recordUnchanged()
-	case last.Head.User.GetUid() != last.User.GetUid():
-		d.reversion.recordKept(directory.Path, describeChange(last.Head))
+	case !isAfter(last, other):
+		d.reversion.recordKept(directory.Path, describeChange(other))
+	case exposure != "":
+		d.reversion.recordKept(directory.Path, "with its earlier permissions, "+exposure)
 	case d.reversion.isDryRun:
 		d.reversion.recordStep(directory.Path, false, nil)
 	default:
@@ -215,10 +282,11 @@ func (d *directoryReversion) restorePermissions(directory *share.Location, rows 
 
 // moveBack returns false if it waits for other steps to provide the destination.
 func (d *directoryReversion) moveBack(directory *share.Location, rows revertedDirectory) bool {
-	last, first := rows.findLast(api.Activity_RENAME), rows.getFirst()
+	last := rows.findLast(api.Activity_RENAME)
 	if last == nil {
 		return true
 	}
+	first := d.plan.findSeriesStart(last, api.Activity_RENAME)
 	var parent *share.Location
 	var err error
 	key := namespace.DecodeKey(directory.GetKey())
@@ -226,6 +294,10 @@ func (d *directoryReversion) moveBack(directory *share.Location, rows revertedDi
 		if parent, err = d.locatePresent(first.Key.DirectoryId); parent == nil && err == nil {
 			err = errRemovedDirectory
 		}
+	}
+	var exposure string
+	if parent != nil {
+		exposure = d.plan.describeExposure(first, directory.ListInodes(), append(parent.ListInodes(), directory.GetInode()))
 	}
 	mustWait := func(err error) bool {
 		return d.reversion.mayWait() && (errors.Is(err, filesystem.ErrExists) || errors.Is(err, filesystem.ErrInvalid))
@@ -239,6 +311,8 @@ func (d *directoryReversion) moveBack(directory *share.Location, rows revertedDi
 		d.reversion.recordUnchanged()
 	case key != namespace.NewKey(last.Destination.DirectoryId, last.Destination.Name):
 		d.reversion.recordKept(directory.Path, "moved by somebody else")
+	case exposure != "":
+		d.reversion.recordKept(directory.Path, "under its former name, "+exposure)
 	case d.reversion.isDryRun:
 		d.reversion.recordStep(share.CleanPath(first.Path), false, nil)
 	default:
@@ -248,6 +322,9 @@ func (d *directoryReversion) moveBack(directory *share.Location, rows revertedDi
 			return false
 		}
 		d.reversion.recordStep(path.Join(parent.Path, first.Spelling), false, err)
+		if other := d.plan.findOtherChange(last.DirectoryId, api.Activity_RENAME, last); err == nil && !isAfter(rows.getFirst(), other) {
+			d.reversion.recordKept(path.Join(parent.Path, first.Spelling), "moved back only as far as the name that it got from "+share.ConvertUser(other.User).String())
+		}
 	}
 	return true
 }

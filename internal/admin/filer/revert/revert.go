@@ -1,46 +1,51 @@
 // Package revert undoes the changes of one user.
 //
-// Invariant: it only adds versions, so it can be repeated and undone.
+// Invariant: it only adds versions, so it can be repeated and undone. It changes a name that holds a renamed file only after that
+// file has its former name back.
 package revert
 
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"leasefs/api"
 	"leasefs/internal/admin"
 	"leasefs/internal/admin/filer/history"
 	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
-// maxConcurrentReverts lets the round trips of the leases overlap.
-const maxConcurrentReverts = 1024
+// maxPlanCount bounds the plans of one request, each of which follows changes that the user has made during the previous one.
+const maxPlanCount = 3
 
-// reversion undoes the changes of one user. It only adds versions, and compares each name with its earlier state, so it can be repeated and undone.
+// reversion carries out one plan. It compares each name with its earlier state, so it can be repeated.
 type reversion struct {
 	view        *share.View
 	history     *history.Reader
+	plan        *revertPlan
 	directories *directoryReversion
 	isDryRun    bool
 	// stallCount is the number of passes of runSteps in which every remaining step has waited for another.
 	stallCount int
+	// openPaths has the names with an edit session in this office, by the keys of their sets.
+	openPaths map[namespace.Key][]string
+	// setAside has the changes that cannot be committed, as far as they are in response.
+	setAside []filesystem.QuarantinedSave
 
 	mutex    sync.Mutex // guards the fields below
 	response admin.RevertResponse
-	// unrestoredIDs has the files that did not get their earlier names back, and so keep their present ones.
-	unrestoredIDs map[string]bool
-	// changedRoots has the path of the request, and then those of the steps outside it, such as the former name of a moved file.
-	changedRoots []string
+	// changedPaths has the scope, and the paths of the steps outside it, such as the former name of a moved file.
+	changedPaths scope
 }
 
-// Run implements admin.Revert.
+// Run implements admin.Revert. It plans again for as long as the hub has a change of the user that the last plan lacked.
 func Run(view *share.View, reader *history.Reader, findUser func(text string) (admin.User, error), request admin.RevertRequest) (admin.RevertResponse, error) {
 	if request.User == "" || request.Since.IsZero() {
 		return admin.RevertResponse{}, errors.New("give a user and a time")
@@ -48,51 +53,155 @@ func Run(view *share.View, reader *history.Reader, findUser func(text string) (a
 	if err := view.Caller.RequireAdministrator(); err != nil {
 		return admin.RevertResponse{}, err
 	}
-	if err := view.CatchUp(); err != nil {
-		return admin.RevertResponse{}, err
+	response := admin.RevertResponse{IsDryRun: request.IsDryRun, User: fmt.Sprint(view.Caller.UID), StartTime: time.Now()}
+	for planCount := 1; ; planCount++ {
+		// Each plan finds the names that are kept or fail again, and counts the earlier plans' steps as unchanged.
+		response.UnchangedCount, response.KeptCount, response.FailedCount = -response.RestoredCount-response.RemovedCount, 0, 0
+		response.Kept, response.Failures = []admin.KeptName{}, []admin.RestoreFailure{}
+		r := &reversion{view: view, history: reader, isDryRun: request.IsDryRun, response: response}
+		newChange, err := r.runPlan(request)
+		if err == nil && len(r.plan.rows) == 0 && newChange == nil {
+			_, err = findUser(request.User)
+		}
+		if newChange != nil && planCount == maxPlanCount {
+			r.recordStep(share.CleanPath(newChange.Path), false, fmt.Errorf("user %q is still making changes; block that user, and repeat the command", request.User))
+		}
+		response = r.response
+		if response.UnchangedCount = max(0, response.UnchangedCount); err != nil || newChange == nil || planCount == maxPlanCount {
+			return response, err
+		}
 	}
-	r := &reversion{view: view, history: reader, unrestoredIDs: map[string]bool{}, isDryRun: request.IsDryRun, response: admin.RevertResponse{
-		IsDryRun: request.IsDryRun, Kept: []admin.KeptName{}, Failures: []admin.RestoreFailure{}, User: fmt.Sprint(view.Caller.UID), StartTime: time.Now(),
-	}}
-	var earlierSetAside []filesystem.QuarantinedSave
-	activity, err := reader.NewActivityReader(request.Path, request.Since)
-	if err == nil { // the log must have what this office has changed, also in an interrupted revert
-		earlierSetAside, err = view.WaitCommitted(activity.Target, share.CommitTimeout)
-	}
-	if err != nil {
-		return admin.RevertResponse{}, err
-	}
-	plan, err := readPlan(activity, request)
-	if err == nil && len(plan.names)+len(plan.directories) == 0 {
-		_, err = findUser(request.User)
-	}
-	if err != nil {
-		return admin.RevertResponse{}, err
-	}
-	r.changedRoots = []string{activity.Target.Path}
-	for _, save := range earlierSetAside {
-		r.recordKept(save.Path, "a save is set aside in this office: "+save.Cause)
-	}
-	r.directories = newDirectoryReversion(r, plan)
-	r.runSteps(r.selectGroups(plan))
-	if view.Ctx.Err() != nil || request.IsDryRun {
-		return r.response, view.Ctx.Err()
-	}
-	admin.ReportProgress(view.Ctx, r.response.DescribeCounts()+" Waiting for the commits.")
-	err = r.waitForCommits(earlierSetAside)
-	return r.response, err
 }
 
-// waitForCommits waits for the steps. Each change beneath their paths that is set aside, and is not in reported, is a failure.
-func (r *reversion) waitForCommits(reported []filesystem.QuarantinedSave) error {
-	for _, sharePath := range r.changedRoots {
-		setAside, err := r.view.WaitCommittedAt(sharePath, time.Hour)
+// runPlan returns a change that the user has committed since it read the plan, or nil.
+func (r *reversion) runPlan(request admin.RevertRequest) (*api.Activity, error) {
+	defer r.view.ForgetSince(r.view.CountReferences())
+	recall, err := r.preparePlan(request)
+	if err != nil {
+		return nil, err
+	}
+	r.directories = newDirectoryReversion(r, r.plan)
+	groups := r.selectGroups()
+	if !r.isDryRun {
+		if err := r.plan.loadLimits(r.history, groups); err != nil {
+			return nil, err
+		}
+	}
+	r.openPaths = map[namespace.Key][]string{}
+	for _, session := range r.view.ListSessions() {
+		key := findSetKey(r.view.Companions.GetSetRules(), session.Path)
+		r.openPaths[key] = append(r.openPaths[key], session.Path)
+	}
+	r.runSteps(groups)
+	if r.view.Ctx.Err() != nil || r.isDryRun {
+		return nil, r.view.Ctx.Err()
+	}
+	r.recordRefusals(recall, request)
+	admin.ReportProgress(r.view.Ctx, r.response.DescribeCounts()+" Waiting for the commits.")
+	if err := r.waitForCommits(r.changedPaths, time.Hour, func(save filesystem.QuarantinedSave) {
+		r.recordStep(save.Path, false, errors.New("the change is set aside: "+save.Cause))
+	}); err != nil {
+		return nil, err
+	}
+	return r.plan.findNewChange()
+}
+
+// preparePlan sets r.plan, after every office that it can reach has committed its earlier changes in the scope.
+func (r *reversion) preparePlan(request admin.RevertRequest) (recall share.TreeRecall, err error) {
+	if err := r.view.CatchUp(); err != nil {
+		return recall, err
+	}
+	activity, err := r.history.NewActivityReader(request.Path, request.Since)
+	if err != nil {
+		return recall, err
+	}
+	var moves []*api.Activity
+	startTime, s := share.ConvertStartTime(request.Since), scope{foldPath(activity.Target.Path): true}
+	for rootCount := 0; rootCount < len(s); { // a commit may move a directory out of the scope
+		rootCount = len(s)
+		err = r.waitForCommits(s, share.CommitTimeout, func(save filesystem.QuarantinedSave) {
+			r.recordKept(save.Path, "a save is set aside in this office: "+save.Cause)
+		})
+		if err == nil && !r.isDryRun {
+			recall, err = r.recallScope(s)
+		}
+		if err == nil {
+			moves, err = readDirectoryChanges(r.view, api.Activity_RENAME, startTime)
+		}
+		if err == nil {
+			s, err = readScope(r.view, history.NewReader(r.view), activity.Target, moves, startTime)
+		}
+		if err != nil {
+			return recall, err
+		}
+	}
+	permissionChanges, err := readDirectoryChanges(r.view, api.Activity_PERMISSIONS, startTime)
+	if err == nil {
+		r.plan, err = readPlan(r.view, request, s, slices.Concat(moves, permissionChanges))
+	}
+	r.changedPaths = maps.Clone(s)
+	return recall, err
+}
+
+// recallScope takes the other offices' leases in s, and those of the sets and directories that its roots are in.
+func (r *reversion) recallScope(s scope) (share.TreeRecall, error) {
+	rules, ancestor, isEnclosing := r.view.Companions.GetSetRules(), s.findAncestor(), map[namespace.Key]bool{}
+	for root := range s {
+		key := findSetKey(rules, root)
+		ancestor, isEnclosing[key], isEnclosing[namespace.Key{DirectoryID: key.DirectoryID}] = findCommonAncestor(ancestor, key.DirectoryID), true, true
+	}
+	admin.ReportProgress(r.view.Ctx, "Waiting for the other offices' saves.")
+	return r.view.RecallTree(share.CleanPath(ancestor), func(lock *api.Lock) bool {
+		key := findSetKey(rules, lock.GetPath())
+		if lock.GetKey().GetName() == "" {
+			key = namespace.Key{DirectoryID: foldPath(lock.GetPath())}
+		}
+		return isEnclosing[key] || s.containsPath(lock.GetPath())
+	})
+}
+
+// recordRefusals reports the leases under which another office may have changes of the user that the hub lacks.
+func (r *reversion) recordRefusals(recall share.TreeRecall, request admin.RevertRequest) {
+	isReported, isListedOffice, isUserOffice := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, failure := range r.response.Failures {
+		isReported[failure.Path] = true
+	}
+	for user := range r.plan.users {
+		isUserOffice[user.office] = true
+	}
+	for _, sharePath := range slices.Sorted(maps.Keys(recall.Refusals)) {
+		err := recall.Refusals[sharePath]
+		busy, isBusy := errors.AsType[*filesystem.BusyError](err)
+		var refusal *api.Refusal
+		if isBusy {
+			refusal = busy.Refusal
+		}
+		holder, isStalled := refusal.GetUser(), refusal.GetUnreachable() || refusal.GetIsCommitFailing()
+		isUser := strings.EqualFold(holder.GetName(), request.User) || holder.GetName() != "" && strconv.FormatUint(uint64(holder.GetUid()), 10) == request.User
+		switch {
+		case isReported[sharePath]:
+		case !isBusy || isUser || isStalled && isUserOffice[holder.GetOffice()]:
+			r.recordStep(sharePath, false, fmt.Errorf("may have uncommitted changes: %w", err))
+		case isStalled && !isListedOffice[holder.GetOffice()]:
+			isListedOffice[holder.GetOffice()] = true
+			r.recordKept(sharePath, fmt.Sprintf("may have uncommitted changes: %v", err))
+		}
+	}
+	if recall.IsIncomplete {
+		r.recordKept(share.CleanPath(request.Path), "the hub has too many leases to list, so another office may have uncommitted changes; run 'leasefs wait-committed' there")
+	}
+}
+
+// waitForCommits waits for this office's changes in s, and calls report once for each that is set aside.
+func (r *reversion) waitForCommits(s scope, timeout time.Duration, report func(filesystem.QuarantinedSave)) error {
+	for _, root := range s.listRoots() {
+		setAside, err := r.view.WaitCommittedAt(root, timeout)
 		for _, save := range setAside {
-			if !slices.ContainsFunc(reported, func(other filesystem.QuarantinedSave) bool {
+			if !slices.ContainsFunc(r.setAside, func(other filesystem.QuarantinedSave) bool {
 				return other.Path == save.Path && other.SaveTime.Equal(save.SaveTime)
 			}) {
-				reported = append(reported, save)
-				r.recordStep(save.Path, false, errors.New("the change is set aside: "+save.Cause))
+				r.setAside = append(r.setAside, save)
+				report(save)
 			}
 		}
 		if err != nil {
@@ -103,14 +212,12 @@ func (r *reversion) waitForCommits(reported []filesystem.QuarantinedSave) error 
 }
 
 // runSteps repeats the steps that wait for another, because any of them may need a name or a directory that another provides.
-// After the first stall, the directories that are not empty are kept. After the second, nothing waits.
-func (r *reversion) runSteps(groups [][]*revertedName) {
+// After the first stall, the directories that are not empty are kept. After the second, nothing waits for a directory.
+func (r *reversion) runSteps(groups []*revertedGroup) {
 	countSteps := func() int { return len(groups) + len(r.directories.pendingIDs) }
 	for stepCount := countSteps(); stepCount > 0 && r.view.Ctx.Err() == nil; stepCount = countSteps() {
 		r.directories.recreateDirectories()
-		var free [][]*revertedName
-		free, groups = r.splitBlocked(groups)
-		r.revertGroups(free)
+		groups = r.revertGroups(groups)
 		r.directories.finishDirectories()
 		if countSteps() == stepCount {
 			r.stallCount++
@@ -127,15 +234,16 @@ func (r *reversion) recordStep(sharePath string, isRemoved bool, err error) {
 	response, action := &r.response, "restore"
 	switch {
 	case err != nil:
+		prefix := fmt.Sprintf("%q: ", "/"+sharePath)
 		response.FailedCount++
-		response.Failures = appendBounded(response.Failures, admin.RestoreFailure{Path: sharePath, Error: fmt.Sprintf("%q: %v", "/"+sharePath, err)})
+		response.Failures = appendBounded(response.Failures, admin.RestoreFailure{Path: sharePath, Error: prefix + strings.TrimPrefix(err.Error(), prefix)})
 	case isRemoved:
 		action, response.RemovedCount = "remove", response.RemovedCount+1
 	default:
 		response.RestoredCount++
 	}
-	if root := r.changedRoots[0]; err == nil && root != "" && !strings.HasPrefix(sharePath+"/", root+"/") {
-		r.changedRoots = append(r.changedRoots, sharePath)
+	if err == nil {
+		r.changedPaths.addPath(sharePath)
 	}
 	if r.isDryRun && err == nil {
 		response.Planned = appendBounded(response.Planned, admin.RevertStep{Action: action, Path: sharePath})
@@ -161,197 +269,4 @@ func appendBounded[Row any](rows []Row, row Row) []Row {
 		return rows
 	}
 	return append(rows, row)
-}
-
-// selectGroups returns the names that need a change. Those of a group are in one directory, and change in one commit.
-func (r *reversion) selectGroups(plan revertPlan) (groups [][]*revertedName) {
-	for _, set := range plan.sets {
-		indexes := map[string]int{}
-		for _, member := range r.selectChanges(set) {
-			index, isKnown := indexes[member.last.Key.DirectoryId]
-			if !isKnown {
-				index, groups = len(groups), append(groups, nil)
-				indexes[member.last.Key.DirectoryId] = index
-			}
-			groups[index] = append(groups[index], member)
-		}
-	}
-	return groups
-}
-
-func isRemoval(group []*revertedName) bool {
-	return !slices.ContainsFunc(group, func(member *revertedName) bool { return member.getEarlier() != nil })
-}
-
-// waitsForDirectory reports whether group needs a directory that cannot be recreated yet, or a name that a directory has yet to leave.
-func (r *reversion) waitsForDirectory(group []*revertedName) bool {
-	if !r.isDryRun {
-		// The first pass opens every parent while its path holds. startChange reports any other error.
-		if _, err := r.directories.openParent(group[0].last); errors.Is(err, filesystem.ErrExists) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(group, func(member *revertedName) bool {
-		return member.isReplacedByDirectory() && r.directories.pendingIDs[member.last.DirectoryId]
-	})
-}
-
-// splitBlocked separates the groups that wait for a directory, and those that have the present name of a file which waits.
-func (r *reversion) splitBlocked(groups [][]*revertedName) (free, blocked [][]*revertedName) {
-	if !r.mayWait() {
-		return groups, nil
-	}
-	blockedIDs, isBlocked := map[string]bool{}, r.waitsForDirectory
-	for free = groups; ; {
-		blockedCount := len(blocked)
-		free = slices.DeleteFunc(free, func(group []*revertedName) bool {
-			if !isBlocked(group) {
-				return false
-			}
-			for _, member := range group {
-				blockedIDs[member.getEarlier().GetFileId()] = member.getEarlier() != nil
-			}
-			blocked = append(blocked, group)
-			return true
-		})
-		if len(blocked) == blockedCount {
-			return free, blocked
-		}
-		isBlocked = func(group []*revertedName) bool {
-			return slices.ContainsFunc(group, func(member *revertedName) bool { return blockedIDs[member.getPresent().GetFileId()] })
-		}
-	}
-}
-
-// revertGroups removes a renamed file only after its former name has been restored.
-func (r *reversion) revertGroups(groups [][]*revertedName) {
-	r.changeGroups(groups, func(group []*revertedName) bool { return !isRemoval(group) })
-	r.changeGroups(groups, isRemoval)
-}
-
-// changeGroups returns when the selected groups are durable.
-func (r *reversion) changeGroups(groups [][]*revertedName, isSelected func([]*revertedName) bool) {
-	var changes errgroup.Group
-	changes.SetLimit(maxConcurrentReverts)
-	for _, group := range groups {
-		if isSelected(group) && r.view.Ctx.Err() == nil {
-			r.startChange(&changes, group)
-		}
-	}
-	_ = changes.Wait() // each failure is in the response
-}
-
-func (r *reversion) markUnrestored(name *revertedName) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if earlier := name.getEarlier(); earlier != nil {
-		r.unrestoredIDs[earlier.FileId] = true
-	}
-}
-
-// isLastName reports whether removing name would leave an earlier file without any name.
-func (r *reversion) isLastName(name *revertedName) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return name.getEarlier() == nil && r.unrestoredIDs[name.getPresent().GetFileId()]
-}
-
-// selectChanges returns the members that need a change, or none if somebody else has changed one.
-func (r *reversion) selectChanges(set *revertedSet) (changes []*revertedName) {
-	members := set.members
-	changedIndex := slices.IndexFunc(members, func(member *revertedName) bool { return member.describeLaterChange() != "" })
-	expiredIndex := slices.IndexFunc(members, (*revertedName).isExpired)
-	for _, member := range members {
-		switch {
-		case member.isUnchanged() || member.getPresent() == nil && r.view.Companions.HasOwnerPrefix(member.last.Key.Name):
-			r.recordUnchanged()
-			continue
-		case member.describeLaterChange() != "":
-			r.recordKept(member.getPath(), member.describeLaterChange())
-		case member.isEarlierCopy:
-			r.recordKept(member.getPath(), "is a conflict copy of a save at "+admin.FormatTime(share.ConvertTime(member.first.SaveTime)))
-		case changedIndex >= 0:
-			r.recordKept(member.getPath(), fmt.Sprintf("belongs with %q, which was %s", members[changedIndex].last.Spelling, members[changedIndex].describeLaterChange()))
-		case set.laterChange != nil:
-			r.recordKept(member.getPath(), fmt.Sprintf("belongs with %q, which was %s", set.laterChange.Spelling,
-				describeChange(&api.Entry{User: set.laterChange.User, CommitTime: set.laterChange.CommitTime})))
-		case expiredIndex >= 0:
-			r.recordStep(member.getPath(), false, fmt.Errorf("%q: %w", members[expiredIndex].last.Spelling, history.ErrExpired))
-		default:
-			changes = append(changes, member)
-			continue
-		}
-		r.markUnrestored(member)
-	}
-	return changes
-}
-
-func (r *reversion) recordOutcome(members []*revertedName, err error) {
-	for _, member := range members {
-		if err != nil {
-			r.markUnrestored(member)
-		}
-		if errors.Is(err, filesystem.ErrChanged) {
-			reason := "somebody else has used the name since"
-			if member.isReplacedByDirectory() {
-				reason = "a directory still has the name"
-			}
-			r.recordKept(member.getPath(), reason)
-			continue
-		}
-		if r.recordStep(member.getPath(), member.getEarlier() == nil, err); member.isInterrupted && err == nil {
-			r.recordKept(member.getPath(), "reverted only as far as the version of "+share.ConvertUser(member.first.Previous.GetUser()).String())
-		}
-	}
-}
-
-func (r *reversion) startChange(changes *errgroup.Group, group []*revertedName) {
-	var directory *share.Location
-	if !r.isDryRun {
-		var err error
-		if directory, err = r.directories.openParent(group[0].last); err != nil {
-			r.recordOutcome(group, err)
-			return
-		}
-	}
-	var members []*revertedName
-	var replacements []filesystem.Replacement
-	for _, member := range group {
-		replacement := filesystem.Replacement{Name: member.last.Spelling, ExpectedVersionID: &member.last.Head.VersionId, Inode: member.getEarlier()}
-		if replacement.Inode != nil {
-			replacement.Name = replacement.Inode.Name
-		}
-		if member.isReplacedByDirectory() {
-			replacement.ExpectedVersionID = new("")
-		}
-		switch {
-		case r.isLastName(member):
-			r.recordKept(member.getPath(), "was renamed from a name that could not be restored")
-		case directory != nil && r.isRestoredElsewhere(directory, member):
-			r.recordUnchanged()
-		default:
-			members, replacements = append(members, member), append(replacements, replacement)
-		}
-	}
-	if r.isDryRun || len(members) == 0 {
-		r.recordOutcome(members, nil)
-		return
-	}
-	for index := range replacements {
-		replacements[index].Parent = directory.Attributes.Node
-	}
-	changes.Go(func() error {
-		r.recordOutcome(members, r.view.FileSystem.ReplaceFiles(r.view.FsCaller, replacements...))
-		return nil
-	})
-}
-
-// isRestoredElsewhere reports whether an earlier revert has put member into a recreated directory.
-func (r *reversion) isRestoredElsewhere(directory *share.Location, member *revertedName) bool {
-	if directory.GetDirectoryID() == member.last.Key.DirectoryId || member.getEarlier() == nil {
-		return false
-	}
-	defer r.view.ForgetSince(r.view.CountReferences())
-	present, err := r.view.LocateChild(directory, member.getEarlier().Name)
-	return err == nil && r.view.HasContent(present, member.getEarlier())
 }
