@@ -170,6 +170,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Lists that tell the truth](long-lists.md)
 - [The console's answers after renames and failovers](console-renames-and-outcomes.md)
 - [The activity log, blocks and reverts](activity-and-revert.md)
+- [A revert plans by documents and sets](revert-plan.md)
 - [Usage, snapshots and quotas](space.md)
 - [Shares are paths in the firm's settings, and their directories cannot move](shares.md)
 - [Console accounts and requests to other offices are part of the firm's settings](help-desk.md)
