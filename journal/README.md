@@ -120,6 +120,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Mirroring small writes on a path that loses packets](control-under-loss.md)
 - [Detecting a dead connection, and replacing it](connection-liveness.md)
 - [How many commits an office has in flight](commit-concurrency.md)
+- [One budget for the commits of a backlog](commit-budget.md)
+- [Fixed counts that change an outcome](fixed-counts.md)
 - [Downloads as datagrams with parity](datagram-downloads.md)
 
 ## Cache and prefetch
