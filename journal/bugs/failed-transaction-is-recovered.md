@@ -7,6 +7,6 @@
 **Cause.** The failed frames stay in the log's working copy until its last writer is released. A connection that finds no index rebuilds it from them.
 
 **Fix.** A handle that was opened after those writes cannot read the log once no earlier handle has the index open. The cost is an error for a connection that starts in that interval.
-Pages in the kernel's cache, and the moment between the index's close and its release, still escape the check.
+Such a handle bypasses the page cache. A first version waited for the index's release, and the script still failed: its close already ends the locks.
 
-**Test.** `TestNoConnectionRecoversAFailedTransaction`.
+**Test.** `failed_transaction_is_recovered`, `TestNoConnectionRecoversAFailedTransaction`.

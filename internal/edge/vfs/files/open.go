@@ -247,7 +247,8 @@ func (o *Opener) openForReading(op *call.Operation, id filesystem.NodeID) (resul
 	o.sets.NoteMemberRead(op, opened)
 	reader := o.newHandle(op, opened, nil)
 	result.Handle = reader.ID()
-	result.NeedsDirectIO = o.judge.TrackReader(op, reader) || o.markers.IsUnreadDatabase(op.Caller, opened.Key()) // the kernel's cache would hide its reads
+	result.NeedsDirectIO = o.judge.TrackReader(op, reader) || o.markers.IsUnreadDatabase(op.Caller, opened.Key()) ||
+		workingcopy.Get(opened).Failure() != nil // the kernel's cache would hide its reads
 	return result, nil
 }
 

@@ -83,9 +83,10 @@ func (f *Flushes) checkFailedLog(reader *opens.Handle) error {
 	isEarlier := func(h *opens.Handle) bool {
 		return slices.ContainsFunc(working.UnsavedWriters(), func(writer *opens.Handle) bool { return uint64(h.ID()) <= writer.LastIDAtChange() })
 	}
+	keepsIndex := func(h *opens.Handle) bool { return isEarlier(h) && h.FlushTime() == 0 } // a close ends its locks before its release
 	if isEarlier(reader) || slices.ContainsFunc(namespace.ListJournalNames(database.Name), func(name string) bool {
 		index := f.nodes.GetLinked(namespace.Key{DirectoryID: database.DirectoryID, Name: name})
-		return namespace.IsSharedMemoryName(name) && index != nil && slices.ContainsFunc(opens.ListWriters(index), isEarlier)
+		return namespace.IsSharedMemoryName(name) && index != nil && slices.ContainsFunc(opens.ListWriters(index), keepsIndex)
 	}) {
 		return nil
 	}
