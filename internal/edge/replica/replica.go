@@ -33,6 +33,13 @@ const (
 	PrefixObservedVersions = PrefixUser + "seen/"
 )
 
+// MaxBatchBytes is the size of a batch, with RecordOverheadBytes for each record, that a standby can follow beside the usual traffic.
+// After a larger one it needs a snapshot, and saves wait for that in an outage.
+const (
+	MaxBatchBytes       = 24 << 20
+	RecordOverheadBytes = 300
+)
+
 // FormatGuardKey returns the key of the guard of the hold under key.
 func FormatGuardKey(key string) string { return PrefixHoldGuard + key }
 

@@ -9,6 +9,7 @@ import (
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/replica"
 )
 
 func (u user) tryRemoveDirectory(path string) error {
@@ -120,4 +121,23 @@ func TestSavesInARemovedDirectoryOfAnOutageReachTheHistory(t *testing.T) {
 			require.ErrorIs(t, err, filesystem.ErrNotFound)
 		})
 	}
+}
+
+func TestMoveOfAnUnsentDirectoryThatExceedsOneBatchWaitsForTheLink(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		author, stream := f.startOutage(), make([]byte, namespace.MaxXattrValueBytes)
+		author.mkdir("new")
+		author.mkdir("new/photos")
+		for index := range replica.MaxBatchBytes/len(stream) + 1 {
+			path := fmt.Sprint("new/photos/", index)
+			author.write(path, "photo")
+			require.NoError(t, author.fs.SetXattr(author.caller, author.stat(path).Node, "user.thumbnail", stream, filesystem.XattrCreate))
+		}
+		require.ErrorIs(t, author.tryRename("new", "survey"), filesystem.ErrCutOff)
+		f.healAndCommit()
+		f.waitUntilConverged()
+		author.rename("new", "survey")
+		require.Equal(t, "photo", author.read("survey/photos/0"))
+	})
 }

@@ -208,6 +208,9 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 		return filesystem.ErrCutOff
 	}
 	r.checkpoints.PublishUnsentCheckpoints()
+	if r.countRecordBytes(directoryID) > replica.MaxBatchBytes { // the rewrites are one batch
+		return filesystem.ErrCutOff
+	}
 	rewrites := r.ListMoveRewrites(r.listDirectoryRecords(source.Key), destination)
 	if r.needsThirdShard(rewrites) {
 		return filesystem.ErrCutOff
@@ -221,6 +224,19 @@ func (r *Rewriter) moveUnsentDirectory(op *call.Operation, source, destination *
 	r.ApplyRewrites(rewrites)
 	r.changeFeed.KeepVersionsUnderPath(op, destination.Directory.JoinPath(destination.Spelling+"/"))
 	return r.waitForRewrites(r.primaryTerm.Apply())
+}
+
+// countRecordBytes estimates the stored size of the records beneath an unsent directory. It stops beyond replica.MaxBatchBytes.
+func (r *Rewriter) countRecordBytes(directoryID string) (byteCount int) {
+	for _, record := range r.log.ListRecordsIn(directoryID) {
+		if byteCount += replica.RecordOverheadBytes + proto.Size(record.Mutation) + proto.Size(record.Draft); record.IsNewDirectory() {
+			byteCount += r.countRecordBytes(record.Mutation.GetInode().GetFileId())
+		}
+		if byteCount > replica.MaxBatchBytes {
+			break
+		}
+	}
+	return byteCount
 }
 
 // followsUnsentRemoval reports whether the unsent directory directoryID was made after the unsent removal that is the last record of key.
