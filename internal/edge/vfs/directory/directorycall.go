@@ -60,7 +60,7 @@ func (r *Remover) callDirectoryOperation(op *call.Operation, name *call.Name, re
 	if move := request.GetMoveDirectory(); move != nil {
 		attempts.coordinator = r.hub.Shards()[namespace.SelectMoveCoordinator(move, uint32(len(r.hub.Shards())))]
 	}
-	for {
+	for expiredCount := 0; ; {
 		err := r.sendDirectoryOperation(name.Key, func() *api.HubRequest {
 			if isAbandoned = attempts.attemptCount > 0 && (r.monitor.Now() >= retryEnd || r.hubCalls.IsInterrupted(op)); isAbandoned {
 				return nil
@@ -69,11 +69,15 @@ func (r *Remover) callDirectoryOperation(op *call.Operation, name *call.Name, re
 		})
 		isUnanswered := errors.Is(err, filesystem.ErrCutOff)
 		canRepeat := func() bool { return isUnanswered && !isAbandoned && shard.IsConnected() }
-		if isUnanswered || err != nil && attempts.attemptCount > 1 {
+		// A delayed earlier attempt can follow a refusal. Once all have expired, the answer to one more is final.
+		isRefusalUncertain := err != nil && !isUnanswered && attempts.attemptCount > expiredCount+1
+		if isUnanswered || isRefusalUncertain {
 			r.monitor.WaitForChange(attempts.expiryTime-r.monitor.Now(), func() bool { return r.monitor.IsClosed() || canRepeat() })
 		}
 		switch {
 		case canRepeat():
+		case isRefusalUncertain && !r.monitor.IsClosed():
+			expiredCount = attempts.attemptCount
 		case isUnanswered && attempts.attemptCount > 0:
 			return filesystem.ErrOutcomeUnknown
 		default:
