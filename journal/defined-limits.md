@@ -7,7 +7,7 @@
 **Product change.** `EHOSTUNREACH` meant both "not sent" and "not answered" for a directory's move or removal. The latter is now `ETIMEDOUT`. So is a change of names that could
 be neither replicated nor withdrawn, which returned `EROFS` and took effect, and a failed rename that could not restore its empty destination. Nothing was deleted.
 
-**Not changed.** A refusal that answers a repeated attempt is returned as such, although a delayed earlier attempt could still be applied before its deadline.
+**Changed later.** A refusal that answered a repeated attempt was returned as such, although [a delayed earlier attempt could still be applied](bugs/delayed-attempt-follows-refusal.md).
 
 | Former script | Replacement | It asserts |
 |---|---|---|

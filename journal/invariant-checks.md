@@ -20,3 +20,14 @@ The edge had two assertions. Several lost or stuck saves each broke a rule that 
 | The groups' dependencies have no cycle | `edge/oplog`, after each append, merge and rewrite | Logs of up to 256 records |
 | A refused call has neither made nor removed a name, nor changed a directory's permissions | `edge/vfs/locking` | Only calls during which no other call locks a name |
 | A wait for commits ends with a refusal, or has a commit in flight within 3 minutes | `edge/outbox/ordering` | Only waits with a `StallProbe` |
+
+## Planted bugs
+
+| Bug | Check that fired |
+|---|---|
+| A removal drops the records in its directory | The rewrite's |
+| An `rmdir` seals no group | The cycle's, at the append that closes it |
+| The same, without that check | The wait's, in a later rename |
+| A move that is not durable returns the quorum's error | The refusal's |
+
+The check for a frozen group has not been seen to fire. The refusal's first fired for a failed rename that had put its empty destination back, which is correct and now exempt.

@@ -93,7 +93,7 @@ func (s *Store) IsStillStored(stored replica.Record) bool {
 }
 
 // ListConsumingWrites returns the deletion of stored, whose version a record of key is about to carry. In an outage it returns
-// none for a new directory, because the removal of that directory would discard the record.
+// none for a new directory, so that a directory that replaces that one gets the version too.
 func (s *Store) ListConsumingWrites(key namespace.Key, stored replica.Record) []replica.Record {
 	if s.log.GetNewDirectory(key.DirectoryID) != nil && !s.hub.GetShard(key.DirectoryID).IsConnected() {
 		return nil
