@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/catalog"
@@ -94,7 +95,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		leaseManager, setIndex, branches, observedStore)
 	readerLocks := readerlocks.New(leaseTable, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
 	participantTable := participants.New(config, leaseTable, waitLoop, handleTable, leaseManager, setIndex)
-	commitOrder := ordering.New(config, log, fileSets, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy)
+	commitOrder := ordering.New(config, log, fileSets, dispatcher, waitLoop, nodeTable, hubSessions, nameTree, editTable, policy, participantTable)
 	idleLeases := idle.New(config, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, editTable, retries, leaseManager, setIndex,
 		readerLocks, commitOrder)
 	editDriver := lifecycle.New(config, primaryTerm, log, leaseTable, fileSets, hints, waitLoop, hubSessions, nameLocks, nameTree, editTable, leaseManager,
@@ -151,14 +152,14 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		locker, callRunner, saver, opener)
 	setHolder := sharing.NewHolder(waitLoop, hubSessions, nameTree, editTable, retries, hubCalls, leaseManager, setIndex, readerLocks, participantTable,
 		editDriver, acquirer, locker, callRunner)
-	fileCalls := sharing.NewCalls(config, waitLoop, nodeTable, handleTable, hubCalls, participantTable, callRunner, saver, opener, attributeEditor, setHolder)
 	nameOperations := names.New(config, entries, waitLoop, nodeTable, hubSessions, nameTree, retries, lister, commitOrder, editDriver, logAppender, judge,
 		feedReceiver, resolver, locker, callRunner, saver, remover, opener, shareTable)
 	renamer := names.NewRenamer(config, log, waitLoop, nodeTable, nameLocks, nameTree, editTable, policy, editDriver, logAppender, markers, flushes, judge,
 		resolver, locker, callRunner, saver, mover, shareTable)
 	nameCalls := sharing.NewNameCalls(nodeTable, nameOperations, renamer, setHolder)
 	ledger := quota.NewLedger(config, primaryTerm, entries, log, waitLoop, nodeTable, handleTable, nameTree)
-	calls := quota.NewCalls(hubSessions, editTable, callRunner, saver, ledger, fileCalls, nameCalls)
+	calls := quota.NewCalls(hubSessions, editTable, callRunner, saver, ledger, ordinaryFileCalls{attributeEditor, opener, saver}, nameCalls)
+	fileCalls := sharing.NewCalls(config, waitLoop, nodeTable, handleTable, hubCalls, participantTable, callRunner, calls, calls, calls, setHolder)
 	statusReader := manage.NewStatusReader(config, primaryTerm, entries, log, leaseTable, dispatcher, waitLoop, nodeTable, handleTable, hubSessions, nameTree,
 		editTable, hubCalls, leaseManager, policy, readerLocks, editDriver, checkpoints, locker, callRunner, clientCaches)
 	history := manage.NewHistory(config, entries, log, waitLoop, nodeTable, hubSessions, nameTree, callRunner, nameOperations, shareTable)
@@ -188,10 +189,18 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	lister.StartCatalogFill()
 	pinner.StartCachePins()
 	return &FileSystem{
-		NameCalls: calls, Renamer: calls, AttributeCalls: calls, OpenCalls: calls, HandleCalls: calls, SpaceReader: ledger, QuotaControl: ledger, FileLocker: fileLocks,
+		NameCalls: calls, Renamer: calls, AttributeCalls: fileCalls, OpenCalls: fileCalls, HandleCalls: fileCalls,
+		SpaceReader: ledger, QuotaControl: ledger, FileLocker: fileLocks,
 		StatusCalls: statusReader, AdministrationCalls: manager, Pinner: manager, History: history, ChangeSource: changeNotifier,
 		CacheControl: clientCaches,
 		monitor:      waitLoop, handles: handleTable, retries: retries, prefetcher: filePrefetcher, changeFeed: feedReceiver,
 		branches: branches, outcomes: outcomes, status: statusReader, manager: manager, shares: shareTable, pinner: pinner,
 	}
+}
+
+// ordinaryFileCalls are below the quotas, and those below the shared sets, so that the changes of a log are charged like any others.
+type ordinaryFileCalls struct {
+	filesystem.AttributeCalls
+	filesystem.OpenCalls
+	filesystem.HandleCalls
 }

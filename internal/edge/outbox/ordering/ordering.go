@@ -23,6 +23,7 @@ import (
 	"leasefs/internal/edge/leaseclient"
 	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
+	"leasefs/internal/edge/opens/participants"
 	"leasefs/internal/edge/oplog"
 	"leasefs/internal/edge/tree"
 )
@@ -35,16 +36,17 @@ import (
 
 // Order has the critical sections, and the state of the commits that cannot proceed.
 type Order struct {
-	config     *host.Config
-	log        *oplog.Log
-	fileSets   *fileset.Table
-	dispatcher *committer.Dispatcher
-	monitor    *monitor.Monitor
-	nodes      *nodes.Table
-	hub        *hubsession.Sessions
-	tree       *tree.Tree
-	edits      *edits.Table
-	policy     *apppolicy.Policy
+	config       *host.Config
+	log          *oplog.Log
+	fileSets     *fileset.Table
+	dispatcher   *committer.Dispatcher
+	monitor      *monitor.Monitor
+	nodes        *nodes.Table
+	hub          *hubsession.Sessions
+	tree         *tree.Tree
+	edits        *edits.Table
+	policy       *apppolicy.Policy
+	participants *participants.Table
 
 	failingCommits map[*oplog.Group]failingCommit
 	commitTime     time.Duration                  // of the last attempt that succeeded
@@ -56,11 +58,12 @@ type Order struct {
 // New returns an Order with its collaborators.
 func New(
 	config *host.Config, log *oplog.Log, fileSets *fileset.Table, dispatcher *committer.Dispatcher, monitor *monitor.Monitor,
-	nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree, edits *edits.Table, policy *apppolicy.Policy,
+	nodes *nodes.Table, hub *hubsession.Sessions, tree *tree.Tree, edits *edits.Table, policy *apppolicy.Policy, participants *participants.Table,
 ) *Order {
 	return &Order{
 		config: config, log: log, fileSets: fileSets, dispatcher: dispatcher, monitor: monitor, nodes: nodes, hub: hub, tree: tree,
-		edits: edits, policy: policy, failingCommits: map[*oplog.Group]failingCommit{}, leaseWaits: map[*oplog.Group]time.Duration{},
+		edits: edits, policy: policy, participants: participants,
+		failingCommits: map[*oplog.Group]failingCommit{}, leaseWaits: map[*oplog.Group]time.Duration{},
 	}
 }
 

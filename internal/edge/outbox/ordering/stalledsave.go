@@ -29,6 +29,7 @@ type StallProbe struct {
 	remainingWork  uint64
 	progressTime   time.Duration
 	idleProbeCount int // see checkProgress
+	heldProbeCount int // of the consecutive probes that have found a group held back by a participant
 }
 
 // Refusal returns nil until a stalled save or a failing commit is found.
@@ -53,8 +54,15 @@ func (o *Order) DetectStall(probe *StallProbe) bool {
 	if remainingWork != probe.remainingWork {
 		probe.remainingWork, probe.progressTime, probe.idleProbeCount = remainingWork, o.monitor.Now(), 0
 	}
+	heldIndex := slices.IndexFunc(groups, o.isHeldByParticipant)
+	if probe.heldProbeCount++; heldIndex < 0 {
+		probe.heldProbeCount = 0
+	}
 	if stalled := o.policy.FindStalledSave(groups); stalled != nil {
 		probe.refusal = &filesystem.BusyError{Refusal: stalled.NewRefusal()}
+	} else if time.Duration(probe.heldProbeCount)*stallProbeInterval >= apppolicy.MaxRecallStall {
+		held := groups[heldIndex].Records[0].Mutation
+		probe.refusal = &filesystem.BusyError{Refusal: &api.Refusal{User: held.GetUser(), OpenTime: held.GetSaveTime()}}
 	} else if slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing() {
 		// The second case covers the waits for other names, such as the saves that a mutex guards.
 		probe.refusal = o.newFailingCommitError()
@@ -62,6 +70,13 @@ func (o *Order) DetectStall(probe *StallProbe) bool {
 		o.checkProgress(probe, groups)
 	}
 	return probe.refusal != nil
+}
+
+// isHeldByParticipant reports whether group cannot commit until a participant of its shared set closes a member.
+func (o *Order) isHeldByParticipant(group *oplog.Group) bool {
+	return !group.IsClaimed() && slices.ContainsFunc(group.Records, func(record *oplog.Record) bool {
+		return o.participants.HasWriter(record.Mutation.GetSharedSet().GetKey())
+	})
 }
 
 // checkProgress panics if a wait for groups has neither a refusal nor a commit in flight, although the hub accepts commits.
