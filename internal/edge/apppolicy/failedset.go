@@ -34,41 +34,42 @@ func (p *Policy) NoteFailedMember(key namespace.Key, uid uint32) {
 	if !p.hasSetLease(key) {
 		return
 	}
-	save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(key), uid})
+	saver := setSaver{p.sets.FindDocumentID(key), uid}
+	save, _ := p.setSaves.bySaver.Peek(saver)
 	if save != nil && !save.members[key] && (save.hasSeveralMembers || key != save.timer.Key()) && p.log.GetLast(save.timer.Key()) != nil {
-		save.failure = &memberFailure{key, p.monitor.Now()}
+		p.setSaves.failures[saver] = &memberFailure{key, p.monitor.Now()}
 	}
 }
 
-// findFailedSetSave returns the save that record belongs to if that has failed, and otherwise nil.
-func (p *Policy) findFailedSetSave(record *oplog.Record) *setSave {
+// findFailure returns the failure of the save that record belongs to, or nil. The dispatcher asks about each record of a large save again and again.
+func (p *Policy) findFailure(record *oplog.Record) (setSaver, *memberFailure) {
+	if len(p.setSaves.failures) == 0 {
+		return setSaver{}, nil
+	}
 	if _, isMember := record.SetID(); !isMember || !p.hasSetLease(record.Key()) {
-		return nil
+		return setSaver{}, nil
 	}
-	if save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}); save != nil && save.failure != nil {
-		return save
-	}
-	return nil
+	saver := setSaver{p.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}
+	return saver, p.setSaves.failures[saver]
 }
 
 // AwaitsRepeatedSave reports whether the commit of record waits for the repetition of a failed save.
 func (p *Policy) AwaitsRepeatedSave(record *oplog.Record) bool {
-	save := p.findFailedSetSave(record)
-	if save == nil || p.IsDraining() || record.Group().Transfer.IsAwaited.Load() {
+	saver, failure := p.findFailure(record)
+	if failure == nil || p.IsDraining() || record.Group().Transfer.IsAwaited.Load() {
 		return false
 	}
 	id, _ := record.SetID()
-	age := p.monitor.Now() - save.failure.time
+	age := p.monitor.Now() - failure.time
 	return age < idletime.StalledSaveTimeout || age < maxFailedSaveDelay &&
-		slices.ContainsFunc(p.sets.ListDocumentSessions(id), func(edited *edits.Session) bool { return edited.State().IsOpenBy(save.timer.UID) })
+		slices.ContainsFunc(p.sets.ListDocumentSessions(id), func(edited *edits.Session) bool { return edited.State().IsOpenBy(saver.uid) })
 }
 
 // DivertFailedSetSaves precedes the commit of group, and sends its sets to their copies if it has a part of a failed save.
 func (p *Policy) DivertFailedSetSaves(group *oplog.Group) {
-	for _, record := range slices.Clone(group.Records) {
-		if save := p.findFailedSetSave(record); save != nil {
-			save.failure = nil
-			p.hints.Stop(&save.timer, p.monitor.Now()) // a later save does not continue it
+	for _, record := range group.Records {
+		if saver, failure := p.findFailure(record); failure != nil {
+			p.setSaves.bySaver.Remove(saver) // a later save does not continue it
 			id, _ := record.SetID()
 			p.branches.KeepBranch(id)
 		}

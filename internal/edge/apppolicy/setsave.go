@@ -33,19 +33,21 @@ type setSave struct {
 	hasSeveralMembers bool
 	// members are those saved since the last pause, or since the program last returned to one of them.
 	members map[namespace.Key]bool
-	failure *memberFailure // nil unless the save is known to be incomplete
 }
 
 // setSaves has the saves of file sets that may be in progress.
 type setSaves struct {
 	bySaver *simplelru.LRU[setSaver, *setSave]
+	// failures has the saves of bySaver that are known to be incomplete.
+	failures map[setSaver]*memberFailure
 	// hastenTimes has, by UID, the time up to which saves do not wait for a further member.
 	hastenTimes map[uint32]time.Duration
 }
 
 func (p *Policy) initSetSaves() {
-	p.setSaves.hastenTimes = map[uint32]time.Duration{}
-	p.setSaves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(_ setSaver, evicted *setSave) { // fails only for a size below 1
+	p.setSaves.failures, p.setSaves.hastenTimes = map[setSaver]*memberFailure{}, map[uint32]time.Duration{}
+	p.setSaves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(saver setSaver, evicted *setSave) { // fails only for a size below 1
+		delete(p.setSaves.failures, saver)
 		p.hints.Stop(&evicted.timer, p.monitor.Now())
 	})
 }
@@ -113,8 +115,8 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 	if record.Draft.GetSize() > 0 { // a member that is emptied or deleted has its contents still to come
 		save.members[key] = true
 	}
-	if save.failure.isEndedBy(record, now) {
-		save.failure = nil
+	if p.setSaves.failures[saver].isEndedBy(record, now) {
+		delete(p.setSaves.failures, saver)
 	}
 	p.hints.Stop(&save.timer, now)
 	save.timer = idletime.Timer{Purpose: idletime.ForSetSave, DirectoryID: key.DirectoryID, Name: key.Name, UID: saver.uid}
