@@ -67,6 +67,7 @@ var productLayout = edgeLayout{
 		"internal/edge/opens/readerlocks.Table.watchPendingDeletion",
 		"internal/edge/outbox.Committer.commitGroups",
 		"internal/edge/outbox.Scheduler.runDispatcher",
+		"internal/edge/outbox.Scheduler.runEarlyUploads",
 		"internal/edge/prefetcher.Prefetcher.awaitIdleFetch",
 		"internal/edge/prefetcher.Prefetcher.fetchReferences",
 		"internal/edge/prefetcher.Prefetcher.fetchSiblings",

@@ -54,8 +54,8 @@ type Policy struct {
 	observed   *observed.Store
 
 	drainCount    int // callers of WaitCommitted
-	partialDrains []*func(namespace.Key) bool
-	setSaves      setSaves
+	partialDrains []*Scope
+	setSaves      *setSaves
 }
 
 // New returns a Policy with its collaborators.
@@ -65,13 +65,11 @@ func New(
 	tree *tree.Tree, edits *edits.Table, retries *kernelcompat.Retries, leases *leases.Manager, sets *filesets.Index,
 	branches *filesets.Branches, observed *observed.Store,
 ) *Policy {
-	p := &Policy{
+	return &Policy{
 		config: config, catalog: catalog, log: log, fileSets: fileSets, hints: hints, dispatcher: dispatcher, monitor: monitor, nodes: nodes,
 		hub: hub, nameLocks: nameLocks, tree: tree, edits: edits, retries: retries, leases: leases, sets: sets, branches: branches,
-		observed: observed,
+		observed: observed, setSaves: newSetSaves(config, hints, monitor, sets),
 	}
-	p.initSetSaves()
-	return p
 }
 
 // IsBranchEnding reports whether a new edit of key must wait, because the office still shows a branch that nobody uses.
@@ -92,17 +90,17 @@ func (p *Policy) EndDrain() { p.drainCount-- }
 // IsDraining reports whether somebody waits for all commits.
 func (p *Policy) IsDraining() bool { return p.drainCount > 0 }
 
-// BeginPartialDrain is BeginDrain for the steps of saves on the names that isSelected accepts. A file set still waits for its members.
-func (p *Policy) BeginPartialDrain(isSelected func(namespace.Key) bool) (endDrain func()) {
-	p.partialDrains = append(p.partialDrains, &isSelected)
-	return func() {
-		p.partialDrains = slices.DeleteFunc(p.partialDrains, func(other *func(namespace.Key) bool) bool { return other == &isSelected })
-	}
+// BeginPartialDrain is BeginDrain for the steps of saves in scope. A file set still waits for its members.
+func (p *Policy) BeginPartialDrain(scope *Scope) { p.partialDrains = append(p.partialDrains, scope) }
+
+// EndPartialDrain follows BeginPartialDrain.
+func (p *Policy) EndPartialDrain(scope *Scope) {
+	p.partialDrains = slices.DeleteFunc(p.partialDrains, func(other *Scope) bool { return other == scope })
 }
 
 // isDrained reports whether somebody waits for all commits, or for those of a subtree with key.
 func (p *Policy) isDrained(key namespace.Key) bool {
-	return p.IsDraining() || slices.ContainsFunc(p.partialDrains, func(isSelected *func(namespace.Key) bool) bool { return (*isSelected)(key) })
+	return p.IsDraining() || slices.ContainsFunc(p.partialDrains, func(scope *Scope) bool { return scope.Contains(key) })
 }
 
 // AdviseMember returns the hints that say whether the user uid is in a save of edited.

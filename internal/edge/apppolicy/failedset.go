@@ -31,7 +31,7 @@ func (f *memberFailure) isEndedBy(step *oplog.Record, now time.Duration) bool {
 // NoteFailedMember follows the failure or the loss of the writes of the user uid to key. If the save in progress has reached
 // that member already, it was whole, and the writes have begun another.
 func (p *Policy) NoteFailedMember(key namespace.Key, uid uint32) {
-	if !p.hasSetLease(key) {
+	if !p.setSaves.hasSetLease(key) {
 		return
 	}
 	saver := setSaver{p.sets.FindDocumentID(key), uid}
@@ -42,20 +42,20 @@ func (p *Policy) NoteFailedMember(key namespace.Key, uid uint32) {
 }
 
 // findFailure returns the failure of the save that record belongs to, or nil. The dispatcher asks about each record of a large save again and again.
-func (p *Policy) findFailure(record *oplog.Record) (setSaver, *memberFailure) {
-	if len(p.setSaves.failures) == 0 {
+func (s *setSaves) findFailure(record *oplog.Record) (setSaver, *memberFailure) {
+	if len(s.failures) == 0 {
 		return setSaver{}, nil
 	}
-	if _, isMember := record.SetID(); !isMember || !p.hasSetLease(record.Key()) {
+	if _, isMember := record.SetID(); !isMember || !s.hasSetLease(record.Key()) {
 		return setSaver{}, nil
 	}
-	saver := setSaver{p.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}
-	return saver, p.setSaves.failures[saver]
+	saver := setSaver{s.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}
+	return saver, s.failures[saver]
 }
 
 // AwaitsRepeatedSave reports whether the commit of record waits for the repetition of a failed save.
 func (p *Policy) AwaitsRepeatedSave(record *oplog.Record) bool {
-	saver, failure := p.findFailure(record)
+	saver, failure := p.setSaves.findFailure(record)
 	if failure == nil || p.IsDraining() || record.Group().Transfer.IsAwaited.Load() {
 		return false
 	}
@@ -68,7 +68,7 @@ func (p *Policy) AwaitsRepeatedSave(record *oplog.Record) bool {
 // DivertFailedSetSaves precedes the commit of group, and sends its sets to their copies if it has a part of a failed save.
 func (p *Policy) DivertFailedSetSaves(group *oplog.Group) {
 	for _, record := range group.Records {
-		if saver, failure := p.findFailure(record); failure != nil {
+		if saver, failure := p.setSaves.findFailure(record); failure != nil {
 			p.setSaves.bySaver.Remove(saver) // a later save does not continue it
 			id, _ := record.SetID()
 			p.branches.KeepBranch(id)

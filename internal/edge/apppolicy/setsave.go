@@ -9,7 +9,9 @@ import (
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/conflicts/filesets"
+	"leasefs/internal/edge/host"
 	"leasefs/internal/edge/idletime"
+	"leasefs/internal/edge/monitor"
 	"leasefs/internal/edge/nodes"
 	"leasefs/internal/edge/oplog"
 )
@@ -37,6 +39,8 @@ type setSave struct {
 
 // setSaves has the saves of file sets that may be in progress.
 type setSaves struct {
+	sets    *filesets.Index
+	config  *host.Config
 	bySaver *simplelru.LRU[setSaver, *setSave]
 	// failures has the saves of bySaver that are known to be incomplete.
 	failures map[setSaver]*memberFailure
@@ -44,17 +48,18 @@ type setSaves struct {
 	hastenTimes map[uint32]time.Duration
 }
 
-func (p *Policy) initSetSaves() {
-	p.setSaves.failures, p.setSaves.hastenTimes = map[setSaver]*memberFailure{}, map[uint32]time.Duration{}
-	p.setSaves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(saver setSaver, evicted *setSave) { // fails only for a size below 1
-		delete(p.setSaves.failures, saver)
-		p.hints.Stop(&evicted.timer, p.monitor.Now())
+func newSetSaves(config *host.Config, hints *idletime.Tracker, monitor *monitor.Monitor, sets *filesets.Index) *setSaves {
+	saves := &setSaves{sets: sets, config: config, failures: map[setSaver]*memberFailure{}, hastenTimes: map[uint32]time.Duration{}}
+	saves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(saver setSaver, evicted *setSave) { // fails only for a size below 1
+		delete(saves.failures, saver)
+		hints.Stop(&evicted.timer, monitor.Now())
 	})
+	return saves
 }
 
 // findSetSave returns the save by the user uid of the document that key belongs to, or nil if none is in progress.
-func (p *Policy) findSetSave(key namespace.Key, uid uint32) *setSave {
-	if save, _ := p.setSaves.bySaver.Peek(setSaver{p.sets.FindDocumentID(key), uid}); save != nil && save.timer.IsRunning() {
+func (s *setSaves) findSetSave(key namespace.Key, uid uint32) *setSave {
+	if save, _ := s.bySaver.Peek(setSaver{s.sets.FindDocumentID(key), uid}); save != nil && save.timer.IsRunning() {
 		return save
 	}
 	return nil
@@ -68,8 +73,8 @@ func isSaveStep(record *oplog.Record) bool {
 }
 
 // hasSetLease reports whether key is a member of a format whose members share one lease, and are valid only together.
-func (p *Policy) hasSetLease(key namespace.Key) bool {
-	return p.sets.IsDependentMember(key) || p.config.Patterns.GetSetRules().HasMultiFileSuffix(key.Name)
+func (s *setSaves) hasSetLease(key namespace.Key) bool {
+	return s.sets.IsDependentMember(key) || s.config.Patterns.GetSetRules().HasMultiFileSuffix(key.Name)
 }
 
 // NoteSetStep precedes the append of record. A change of only named streams, such as a viewer makes, is no step.
@@ -97,7 +102,7 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 		return
 	}
 	key, now := record.Key(), p.monitor.Now()
-	if id, _ := record.SetID(); !p.hasSetLease(key) && p.fileSets.GetBranch(id) == nil && len(p.fileSets.ListEditedNames(id)) < 2 {
+	if id, _ := record.SetID(); !p.setSaves.hasSetLease(key) && p.fileSets.GetBranch(id) == nil && len(p.fileSets.ListEditedNames(id)) < 2 {
 		return
 	}
 	saver := setSaver{p.sets.FindDocumentID(key), record.Mutation.GetUser().GetUid()}
@@ -127,18 +132,18 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 // ContinuesSetSave reports whether op changes key as a further step of its user's save of other members. A call that loads
 // the member must also come from the same client, and the save must not have reached that member yet. Otherwise it begins a new edit.
 func (p *Policy) ContinuesSetSave(op *call.Operation, key namespace.Key) bool {
-	save := p.findSetSave(key, op.UID)
+	save := p.setSaves.findSetSave(key, op.UID)
 	return save != nil && (save.hasSeveralMembers || key != save.timer.Key()) && (!op.ReadsContent || save.client == op.Client && !save.members[key])
 }
 
 // MaySetSaveContinue reports whether the commit of record waits for a further member of its set.
 func (p *Policy) MaySetSaveContinue(record *oplog.Record) bool {
-	if _, isMember := record.SetID(); !isMember || !p.hasSetLease(record.Key()) {
+	if _, isMember := record.SetID(); !isMember || !p.setSaves.hasSetLease(record.Key()) {
 		return false
 	}
 	uid := record.Mutation.GetUser().GetUid()
 	hastenTime, isHastened := p.setSaves.hastenTimes[uid]
-	save := p.findSetSave(record.Key(), uid)
+	save := p.setSaves.findSetSave(record.Key(), uid)
 	return save != nil && (!isHastened || save.stepTime > hastenTime)
 }
 

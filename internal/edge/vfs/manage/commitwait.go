@@ -7,7 +7,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/filesystem"
-	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/apppolicy"
 	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/nodes"
@@ -56,27 +56,16 @@ func (s *StatusReader) isAwaitingApplication(group *oplog.Group) bool {
 	return !group.IsSealed && slices.ContainsFunc(group.Records, s.policy.IsAwaitingApplication)
 }
 
-// commitScope is all that is beneath directory, or only the file set of its entry name.
-type commitScope struct {
-	nodes     *nodes.Table
-	directory *nodes.Node
-	name      string
-}
-
-// contains also accepts the directories that lead to the scope. It is false for a name whose directory is not in memory.
-func (c commitScope) contains(key namespace.Key) bool {
-	parent := c.nodes.GetDirectoryByID(key.DirectoryID)
-	switch {
-	case slices.ContainsFunc(c.directory.ListAncestors(), func(ancestor *nodes.Node) bool { return ancestor.Key() == key }):
-		return true
-	case c.name != "" && c.directory.FindDocumentRoot() == nil:
-		return parent == c.directory && namespace.NewSetID(namespace.NewKey(key.DirectoryID, c.name), false).Contains(key)
+// listGroupsBefore returns the groups that may have a change in scope from before the record with sequence, which is at wallTime.
+func listGroupsBefore(log *oplog.Log, scope *apppolicy.Scope, sequence uint64, wallTime int64) (groups []*oplog.Group) {
+	isListed := map[*oplog.Group]bool{}
+	for record := range log.Records {
+		isEarlierCopy := record.Mutation.GetMode() == api.Mutation_RECOVERY && record.Mutation.GetSaveTime() <= wallTime // of a save that is set aside
+		if group := record.Group(); !isListed[group] && (group.IsBegunBefore(sequence) || isEarlierCopy) && scope.MayContain(record.Key()) {
+			groups, isListed[group] = append(groups, group), true
+		}
 	}
-	return c.directory.ID() == filesystem.RootNode || slices.Contains(parent.ListAncestors(), c.directory)
-}
-
-func (c commitScope) mayContain(record *oplog.Record) bool {
-	return c.nodes.GetDirectoryByID(record.Key().DirectoryID) == nil || c.contains(record.Key())
+	return groups
 }
 
 // WaitCommittedBeneath waits for the commits of the changes that precede the call, beneath directory or, if name is not empty,
@@ -90,13 +79,14 @@ func (s *StatusReader) WaitCommittedBeneath(
 		if err != nil {
 			return err
 		}
-		scope := commitScope{s.nodes, target, name}
+		scope := apppolicy.NewScope(s.nodes, target, name)
 		s.checkpoints.PublishRecoveredCheckpoints()
-		defer s.policy.BeginPartialDrain(scope.contains)()
+		s.policy.BeginPartialDrain(scope)
+		defer s.policy.EndPartialDrain(scope)
 		waitUntil := func(isDone func() bool) error {
 			return s.hubCalls.WaitUntil(op, nil, s.monitor.Changed(), func() bool { return isDone() || s.monitor.Now()-op.Start > timeout })
 		}
-		closed := s.opens.ListHandles(func(open *opens.Handle) bool { return s.isReleaseDue(open) && scope.contains(open.Node().Key()) })
+		closed := s.opens.ListHandles(func(open *opens.Handle) bool { return s.isReleaseDue(open) && scope.Contains(open.Node().Key()) })
 		if err := waitUntil(func() bool {
 			closed = slices.DeleteFunc(closed, func(open *opens.Handle) bool { return !s.isReleaseDue(open) })
 			return len(closed) == 0 || s.monitor.Now()-op.Start > idletime.Linger && !slices.ContainsFunc(closed, isBeingReleased)
@@ -104,12 +94,9 @@ func (s *StatusReader) WaitCommittedBeneath(
 			return err
 		}
 		sequence, wallTime := s.log.GetNextSequence(), s.monitor.ReadWallTime()
-		isAwaited := func(record *oplog.Record) bool { // a save that is set aside gets a new record
-			isEarlierCopy := record.Mutation.GetMode() == api.Mutation_RECOVERY && record.Mutation.GetSaveTime() <= wallTime
-			return (record.Group().IsBegunBefore(sequence) || isEarlierCopy) && scope.mayContain(record)
-		}
+		listAwaited := func() []*oplog.Group { return listGroupsBefore(s.log, scope, sequence, wallTime) }
 		isSettled := func(group *oplog.Group) bool {
-			return !s.log.HasGroup(group) || findQuarantined(group) != nil || s.isAwaitingApplication(group)
+			return group.IsDropped() || findQuarantined(group) != nil || s.isAwaitingApplication(group)
 		}
 		// The log is scanned again only when the listed groups have settled, since their records may have moved to others.
 		var pending []*oplog.Group
@@ -118,13 +105,13 @@ func (s *StatusReader) WaitCommittedBeneath(
 				pending = pending[1:]
 			}
 			if len(pending) == 0 {
-				pending = slices.DeleteFunc(s.log.ListGroups(isAwaited), isSettled)
+				pending = slices.DeleteFunc(listAwaited(), isSettled)
 			}
 			return len(pending) == 0
 		}); err != nil {
 			return err
 		}
-		for _, group := range s.log.ListGroups(isAwaited) {
+		for _, group := range listAwaited() {
 			if save := findQuarantined(group); save != nil && len(quarantined) < maxReportedSaves {
 				quarantined = append(quarantined, *save)
 			}
