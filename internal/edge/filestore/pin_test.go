@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -83,4 +84,20 @@ func TestStandbyGetsPinnedFilesFromThePrimary(t *testing.T) {
 		primary.isReachable.Store(false)
 		requireDraft(t, standby, content.NewDraft(pinned.Base), data)
 	})
+}
+
+func TestCompletePinSurvivesAPowerLoss(t *testing.T) {
+	for _, scannedBytes := range []int{0, 12 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			hub := newFakeHub()
+			m, data := newMachine(t, hub, 6<<20), generateBytes(1, 100_000)
+			pinned := uploadPinned(t, hub, data)
+			m.Retain(pinned)
+			requirePinProgress(t, m, pinned, pinned.Size, false)
+			uploadBytes(t, m, generateBytes(2, 1+scannedBytes))
+			hub.cut()
+			m.crash(t, 0, pinned)
+			requireDraft(t, m, content.NewDraft(pinned.Base), data)
+		})
+	}
 }

@@ -2,6 +2,8 @@ package filestore
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,5 +110,38 @@ func TestStandbyReadsWhatItHasWrittenPastThePageCache(t *testing.T) {
 		draft := target.Snapshot()
 		require.NoError(t, primary.Replicate(draft))
 		requireDraft(t, standby, draft, data[:end])
+	}
+}
+
+// The file system in memory cannot truncate.
+func TestSmallSavesReturnTheSpaceOfAdoptedFiles(t *testing.T) {
+	t.Parallel()
+	store := openOnDisk(t, newFakeHub(), nil)
+	listFiles := func(pattern string) []string {
+		return must(filepath.Glob(filepath.Join(store.config.Directory, "segments", pattern)))
+	}
+	countLargeFiles := func() (fileCount int) {
+		for _, path := range listFiles("*") {
+			if info, err := os.Stat(path); err == nil && info.Size() > 1_000_000 {
+				fileCount++
+			}
+		}
+		return fileCount
+	}
+	data := generateBytes(1, 2_000_000)
+	var smallDrafts []*api.Draft
+	for range 7 {
+		large := stageBytes(t, store, data)
+		require.NoError(t, store.Sync(large))
+		store.Release(large)
+		waitUntil(t, func() bool { return len(listFiles("*.spare")) > 0 })
+		smallDrafts = append(smallDrafts, stageBytes(t, store, data[:300_000]))
+		require.NoError(t, store.Sync(smallDrafts[len(smallDrafts)-1]))
+	}
+	waitUntil(t, func() bool { return countLargeFiles() <= 4 })
+	require.False(t, store.hasSpace(1<<62))
+	waitUntil(t, func() bool { return countLargeFiles() == 0 })
+	for _, draft := range smallDrafts {
+		requireDraft(t, store, draft, data[:300_000])
 	}
 }

@@ -82,7 +82,7 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	segmentDirectory, cacheDirectory := config.FS.PathJoin(config.Directory, "segments"), config.FS.PathJoin(config.Directory, "cache")
-	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), config.FS.MkdirAll(cacheDirectory, 0o700)); err != nil {
+	if err := errors.Join(makeDurableDirectory(config.FS, segmentDirectory), makeDurableDirectory(config.FS, cacheDirectory)); err != nil {
 		return nil, fmt.Errorf("create the file store in %s: %w", config.Directory, err)
 	}
 	store := &Store{config: config, tasks: task.NewGroup()}

@@ -3,7 +3,7 @@
 //
 // Chunks are appended to slabs, and whole slabs are evicted. A new chunk enters the probation queue; it moves
 // to the protected queue only if a second reader used it, or it is pinned or in use, so a scan evicts only other scans.
-// Nothing is fsynced: after a crash a record is either valid or a miss.
+// Only the slabs with pinned chunks are fsynced: after a crash any other record is either valid or a miss.
 //
 // Invariants: every chunk that was put is durable at the hub. No byte is returned without verification.
 package cache
@@ -81,10 +81,11 @@ type Cache struct {
 	protected  queue
 	nextSlab   uint32
 
-	mutex     sync.Mutex
-	locations map[uint64]location // by hash prefix
-	features  map[uint32]uint64   // to the hash prefix of the newest chunk with the feature
-	size      uint64
+	mutex      sync.Mutex
+	locations  map[uint64]location // by hash prefix
+	features   map[uint32]uint64   // to the hash prefix of the newest chunk with the feature
+	size       uint64
+	syncRanges map[uint32]*syncRange // by slab
 }
 
 // Open loads the index of the slabs in config.Directory.
@@ -94,7 +95,7 @@ func Open(config Config) (*Cache, error) {
 	}
 	cache := &Cache{
 		config: config, slabSize: min(config.Limit/16, 64<<20),
-		locations: map[uint64]location{}, features: map[uint32]uint64{},
+		locations: map[uint64]location{}, features: map[uint32]uint64{}, syncRanges: map[uint32]*syncRange{},
 	}
 	cache.protected.parity, cache.openFiles.files = 1, map[uint32]*sharedFile{}
 	if err := cache.loadSlabs(); err != nil {
@@ -304,17 +305,25 @@ func (c *Cache) evictSlab(keepsUsed bool) bool {
 		return false
 	}
 	victim, buffer := source.removeOldest(), new(Buffer)
+	var pinnedPrefixes []uint64
 	for _, indexed := range c.readEntries(victim.id) {
+		isPinned := retention.IsPinned(indexed.Prefix)
+		if isPinned { // also if a later Put has stored another copy
+			pinnedPrefixes = append(pinnedPrefixes, indexed.Prefix)
+		}
 		found, isPresent := c.locate(indexed.Prefix, NoReader)
 		if !isPresent || found.slab != victim.id || found.offset != indexed.Offset {
 			continue
 		}
-		if _, isInUse := retention.InUse[indexed.Prefix]; retention.IsPinned(indexed.Prefix) || keepsUsed && (isInUse || found.useCount > 0) {
+		if _, isInUse := retention.InUse[indexed.Prefix]; isPinned || keepsUsed && (isInUse || found.useCount > 0) {
 			c.moveRecord(indexed, found, buffer)
 		}
 		if c.forget(indexed.Prefix, found) {
 			c.forgetFeatures(indexed)
 		}
+	}
+	if err := c.SyncChunks(pinnedPrefixes); err != nil {
+		c.config.Logger.Warn("cannot fsync the pinned chunks of an evicted slab", "slab", victim.id, "error", err)
 	}
 	c.deleteSlab(victim)
 	return true
@@ -347,6 +356,7 @@ func (c *Cache) addToIndex(slab uint32, indexed entry, usage location) {
 	defer c.mutex.Unlock()
 	usage.slab, usage.offset, usage.size = slab, indexed.Offset, indexed.Size
 	c.locations[indexed.Prefix] = usage
+	c.extendSyncRangeLocked(slab, indexed.Offset+indexed.Size)
 	for _, feature := range indexed.Sketch {
 		if feature != 0 {
 			c.features[feature] = indexed.Prefix

@@ -179,6 +179,7 @@ func (c *Cache) deleteSlab(victim slab) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.size -= victim.size
+	delete(c.syncRanges, victim.id)
 }
 
 func encodeHeader(ref *api.ChunkRef, data []byte) ([]byte, error) {

@@ -152,6 +152,9 @@ func (p *pinner) inspect(inspected *pin) {
 		}
 		return nil
 	})
+	if missingBytes == 0 && err == nil && p.config.Cache.SyncChunks(prefixes) != nil {
+		missingBytes = inspected.root.Size // a pin is complete only if it survives a power loss; the next inspection tries again
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if inspected.count == 0 || err != nil {

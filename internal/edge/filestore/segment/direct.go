@@ -10,7 +10,7 @@ import (
 // writeUncached is writeBlocks for aligned blocks that this machine does not expect to read. It bypasses the page
 // cache, where the file system allows that.
 func (s *Segment) writeUncached(first uint64, blocks []byte) error {
-	s.adoptSpare()
+	s.adoptSpare(first + uint64(len(blocks)/BlockSize))
 	err := s.modifyFile(func(file vfs.File) error {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // affects only speed
 		_, err := file.WriteAt(blocks, int64(first*BlockSize))

@@ -80,6 +80,8 @@ type state struct {
 	hasPayload    bool
 	hasFile       bool     // adoptSpare has run
 	fileSeeds     []uint32 // see spare.seeds; nil if they are unknown
+	fileEnd       uint64   // the end of the blocks that this process has written to the file
+	adoptedEnd    uint64   // the length in blocks of the spare that the segment has adopted, or 0
 	isBuffered    bool     // counts against maxBufferedCount
 	syncedCount   uint64
 	earlyRanges   []blockRange  // written beyond a gap, because calls from the partner overtake each other
@@ -234,7 +236,7 @@ func recycleBuffer(blocks []byte) {
 
 // writeBlocks requires writeMutex.
 func (s *Segment) writeBlocks(first uint64, blocks []byte) error {
-	s.adoptSpare()
+	s.adoptSpare(first + uint64(len(blocks)/BlockSize))
 	return s.modifyFile(func(file vfs.File) error {
 		_, err := file.WriteAt(blocks, int64(first*BlockSize))
 		return err

@@ -8,10 +8,16 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"leasefs/internal/core/channel"
 )
 
 // The file of a deleted segment becomes a spare, which the next segment renames and overwrites. Its disk blocks and
 // cached pages already exist, so a write allocates neither, and an fdatasync changes no metadata.
+// The segment may stay shorter than that file. At most maxSpareCount segments keep such a tail, and none if space is short.
 const (
 	spareSuffix   = ".spare"
 	maxSpareCount = 4
@@ -28,8 +34,9 @@ type spare struct {
 }
 
 type spareList struct {
-	mutex  sync.Mutex // never held across I/O
-	spares []spare    // ascending by size
+	mutex    sync.Mutex // never held across I/O
+	spares   []spare    // ascending by size
+	adopters []*Segment // have adopted a spare and are not truncated, oldest first
 }
 
 // add returns the smallest spare if there are then too many.
@@ -53,13 +60,52 @@ func (l *spareList) takeLargest() (largest spare, isFound bool) {
 	return largest, isFound
 }
 
-// DeleteSpare frees disk space. It returns false if there is no spare file.
+func (l *spareList) addAdopter(adopter *Segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.adopters = append(l.adopters, adopter)
+}
+
+func (l *spareList) removeAdopter(adopter *Segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.adopters = slices.DeleteFunc(l.adopters, func(listed *Segment) bool { return listed == adopter })
+}
+
+// truncateOldestAdopter blocks. It returns false unless there were more than maxCount adopters.
+func (s *Store) truncateOldestAdopter(maxCount int) bool {
+	var oldest *Segment
+	s.spares.mutex.Lock()
+	if len(s.spares.adopters) > maxCount {
+		oldest, s.spares.adopters = s.spares.adopters[0], s.spares.adopters[1:]
+	}
+	s.spares.mutex.Unlock()
+	if oldest != nil {
+		oldest.truncateTail()
+	}
+	return oldest != nil
+}
+
+// truncateTail frees the part of an adopted file that the segment has not written.
+func (s *Segment) truncateTail() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	current := s.getState()
+	if current.fileEnd >= current.adoptedEnd { // also if the segment is deleted
+		return
+	}
+	if err := s.modifyFile(func(file vfs.File) error { return unix.Ftruncate(int(file.Fd()), int64(current.fileEnd*BlockSize)) }); err != nil {
+		s.store.config.Logger.Warn("cannot truncate a segment to its blocks", "segment", s.id, "error", err)
+	}
+}
+
+// DeleteSpare frees the disk space of a spare file, or else of the tail of an adopted one. It returns false if there is neither.
 func (s *Store) DeleteSpare() bool {
 	largest, isFound := s.spares.takeLargest()
 	if isFound {
 		s.removeFile(largest.path)
 	}
-	return isFound
+	return isFound || s.truncateOldestAdopter(0)
 }
 
 func (s *Store) removeFile(path string) {
@@ -84,9 +130,9 @@ func (s *Store) retireFile(id string, seeds []uint32) {
 	s.removeFile(path)
 }
 
-// adoptSpare gives the segment a spare file unless it has a file. It requires writeMutex.
-func (s *Segment) adoptSpare() {
-	if s.getState().hasFile {
+// adoptSpare precedes a write of the blocks before end. It gives the segment a spare file unless it has a file, and requires writeMutex.
+func (s *Segment) adoptSpare(end uint64) {
+	if s.updateState(func() { s.state.fileEnd = max(s.state.fileEnd, end) }); s.getState().hasFile {
 		return
 	}
 	var seeds []uint32
@@ -96,6 +142,10 @@ func (s *Segment) adoptSpare() {
 		if largest, isFound := s.store.spares.takeLargest(); isFound {
 			if seeds = append(seeds, largest.seeds...); slices.Contains(largest.seeds, s.seed) || fileSystem.Rename(largest.path, path) != nil {
 				s.store.removeFile(largest.path)
+			} else {
+				s.updateState(func() { s.state.adoptedEnd = uint64(largest.size) / BlockSize })
+				s.store.spares.addAdopter(s)
+				channel.Notify(s.store.deleteSignal)
 			}
 		}
 	}

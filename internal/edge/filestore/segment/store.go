@@ -162,6 +162,9 @@ func (s *Store) deleteUnreferenced() {
 		for segment := range candidates {
 			s.deleteIfUnreferenced(segment)
 		}
+		for isTruncated := true; isTruncated; {
+			isTruncated = s.truncateOldestAdopter(maxSpareCount)
+		}
 	}
 }
 
@@ -190,6 +193,7 @@ func (s *Store) deleteIfUnreferenced(segment *Segment) {
 	if deleted.hasPayload {
 		s.config.Log.Apply([]kv.Write{{Key: segment.formatPayloadKey(), Delete: true}})
 	}
+	s.spares.removeAdopter(segment)
 	s.retireFile(segment.id, deleted.fileSeeds)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
