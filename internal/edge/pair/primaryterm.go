@@ -43,6 +43,7 @@ type PrimaryTerm struct {
 	writerID       uint64
 	log            *batchlog.Log // nil after the end
 	positions      termPositions
+	pendingBatches writethrough.Batches
 	adopted        []*api.PairRecord // the batch with the holds of the previous primary term, which the partner lacks
 	holdSerial     uint64
 
@@ -61,7 +62,7 @@ type termPositions struct {
 	// rank last raised the machine's rank, or is 0. Only the batches from there on count in the rank.
 	rank uint64
 	save uint64 // the last with a replica.PrefixSave record
-	// durable is fsynced in two places. It is 0 until that holds for a batch of this primary term.
+	// durable is fsynced in two places, with all batches before it. It is 0 until that holds for a batch of this primary term.
 	durable uint64
 }
 
@@ -157,17 +158,32 @@ func (t *PrimaryTerm) Apply(records ...replica.Record) (position uint64) {
 	return t.store.Position()
 }
 
-func (t *PrimaryTerm) applyLocked(records []replica.Record) {
+// listSaveKeysLocked returns the replica.PrefixSave keys that the application of records would change.
+func (t *PrimaryTerm) listSaveKeysLocked(records []replica.Record) (keys []string) {
 	for _, record := range records {
-		if !strings.HasPrefix(record.Key, replica.PrefixSave) {
-			continue
+		switch {
+		case !strings.HasPrefix(record.Key, replica.PrefixSave):
+		case record.End == "":
+			keys = append(keys, record.Key)
+		default:
+			t.records.ScanValues(record.Key, record.End, func(key string, _ []byte) bool {
+				keys = append(keys, key)
+				return true
+			})
 		}
+	}
+	return keys
+}
+
+func (t *PrimaryTerm) applyLocked(records []replica.Record) {
+	if keys := t.listSaveKeysLocked(records); len(keys) > 0 {
 		t.positions.save = t.store.Position() + 1
+		t.pendingBatches.Add(t.positions.save, keys)
 		if t.sender != nil {
 			t.sender.RecordUse()
 		}
 		if t.writeThrough != nil {
-			t.writeThrough.MarkChanged(record)
+			t.writeThrough.MarkChanged(keys)
 		}
 	}
 	batch := t.store.AppendBatch(t.writerID, records, t.positions.rank != 0)

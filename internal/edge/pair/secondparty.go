@@ -101,7 +101,8 @@ func (t *PrimaryTerm) createSenderLocked(config stream.Config) *stream.Sender {
 			t.applyLocked(records)
 			t.endLocked(errDraftsRepaired) // its file system holds the damaged drafts
 		},
-		OnCaughtUp: t.raiseRankLocked, OnSynced: t.handleStandbySyncLocked, OnEnded: t.handleStreamEndLocked,
+		IsStandbyRedundant: func() bool { return t.writeThrough.WasDrained() },
+		OnCaughtUp:         t.raiseRankLocked, OnSynced: t.handleStandbySyncLocked, OnEnded: t.handleStreamEndLocked,
 	})
 	return t.sender
 }

@@ -29,6 +29,8 @@ type Hooks struct {
 	AdoptRecords func(records []replica.Record)
 	// ReplaceDamagedDrafts applies records with intact copies of damaged drafts, and ends the primary term.
 	ReplaceDamagedDrafts func(records []replica.Record)
+	// IsStandbyRedundant reports that the hub has every acknowledged save, and a floor above the standby's rank.
+	IsStandbyRedundant func() bool
 	// OnCaughtUp must apply the batch from which acknowledgements wait for the standby.
 	OnCaughtUp func()
 	OnSynced   func() // DurablePosition has advanced
@@ -158,8 +160,9 @@ func (s *Sender) sendBatches(head *api.PairStamp) {
 		return
 	}
 	monitor.Spawn(s.retryRepairs)
-	if s.receivedPosition = head.GetPosition(); !batchlog.IncludesBatch(store.State().GetHistory(), head) || s.receivedPosition < s.log.StartPosition() {
-		s.copyRecords()
+	needsSpace := s.config.Partner.IsFull() && head.GetWriter() != uploadedSnapshotWriter && s.hooks.IsStandbyRedundant()
+	if s.receivedPosition = head.GetPosition(); needsSpace || !batchlog.IncludesBatch(store.State().GetHistory(), head) || s.receivedPosition < s.log.StartPosition() {
+		s.copyRecords(needsSpace)
 	}
 	for roundCount := 1; !s.isEnded && s.memberPosition == 0; roundCount++ {
 		startTime := monitor.Now()

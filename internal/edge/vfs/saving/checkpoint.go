@@ -115,7 +115,11 @@ func (s *Saver) storeCheckpoint(written *nodes.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.monitor.WaitDurable(s.primaryTerm.Apply())
+	position := s.primaryTerm.Apply()
+	if err := s.monitor.WaitDurable(getSaveProgress(written).draftPosition); err != nil { // later batches can overtake its bytes
+		return err
+	}
+	return s.monitor.WaitDurable(position)
 }
 
 // replicateCheckpoint blocks until the node's present bytes are in two places, and stores their record.
@@ -125,7 +129,7 @@ func (s *Saver) replicateCheckpoint(written *nodes.Node, state *records.Checkpoi
 	state.BeginReplication()
 	err := s.monitor.RunUnlocked(func() error { return s.primaryTerm.ReplicateDraft(draft) })
 	if state.EndReplication(err); err == nil && s.checkpoints.LacksChanges(written, state, serial) {
-		s.checkpoints.PutCheckpoint(written, draft, serial)
+		getSaveProgress(written).draftPosition = s.checkpoints.PutCheckpoint(written, draft, serial)
 	}
 	s.monitor.Changed().Broadcast()
 	return err
