@@ -16,10 +16,10 @@ import (
 func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.Record) (position uint64) {
 	// A mkdir, an rmdir or a change to a directory's permissions stands alone: records inside the directory wait for it, so it must not join their group.
 	standsAlone := records[0].IsNewDirectory() || records[0].RemovedDirectoryID != "" || records[0].changesDirectoryPermissions() || records[0].isDetached()
-	writes := append(l.sealBeforeBarrier(records[0]), l.amendUnsentDirectory(records[0])...)
-	writes = append(writes, l.sealDisplacedSaves(records)...)
-	l.sealRemovedContents(records)
-	l.sealFullSets(records)
+	writes := append(sealer{l}.sealBeforeBarrier(records[0]), l.amendUnsentDirectory(records[0])...)
+	writes = append(writes, sealer{l}.sealDisplacedSaves(records)...)
+	sealer{l}.sealRemovedContents(records)
+	sealer{l}.sealFullSets(records)
 	openGroups := l.listOpenGroups(records)
 	if !standsAlone {
 		openGroups = l.addLargeDocuments(l.addVacatingGroups(openGroups, records), records)
@@ -68,15 +68,18 @@ func (l *Log) Append(records []*Record, endsGroup bool, otherWrites ...replica.R
 	} else if endsGroup || standsAlone {
 		writes = append(writes, l.seal(group)...)
 	}
-	l.checkAcyclic(group)
+	checker{l}.checkAcyclic(group)
 	return l.store.Apply(slices.Concat(writes, deletions, otherWrites)...)
 }
 
+// sealer seals the groups that the records of an append must not join, or must not let later records join.
+type sealer struct{ log *Log }
+
 // sealDisplacedSaves seals the groups that records will wait for, so that no later record makes those wait for records in turn.
-func (l *Log) sealDisplacedSaves(records []*Record) (writes []replica.Record) {
+func (s sealer) sealDisplacedSaves(records []*Record) (writes []replica.Record) {
 	for _, record := range records {
-		if saved := l.findDisplacedSave(record); saved != nil && !saved.group.IsSealed && !slices.Contains(l.listOpenGroups(records), saved.group) {
-			writes = append(writes, l.seal(saved.group)...)
+		if saved := s.log.findDisplacedSave(record); saved != nil && !saved.group.IsSealed && !slices.Contains(s.log.listOpenGroups(records), saved.group) {
+			writes = append(writes, s.log.seal(saved.group)...)
 		}
 	}
 	return writes
@@ -84,29 +87,29 @@ func (l *Log) sealDisplacedSaves(records []*Record) (writes []replica.Record) {
 
 // sealRemovedContents precedes the append of records. It seals the groups that an rmdir waits for, so that no record that waits
 // for the rmdir can join them. Within a document directory, that would split the save, so it waits until the name is used again.
-func (l *Log) sealRemovedContents(records []*Record) {
+func (s sealer) sealRemovedContents(records []*Record) {
 	for _, record := range records {
 		if record.DocumentDirectory == nil {
-			l.sealContents(record)
-		} else if last := l.GetLast(record.Key()); last != nil {
-			l.sealContents(last)
+			s.sealContents(record)
+		} else if last := s.log.GetLast(record.Key()); last != nil {
+			s.sealContents(last)
 		}
 	}
 }
 
 // sealContents seals the groups beneath the directory that removal removes, each with the other open groups of its file sets.
 // It has no effect unless removal is an rmdir.
-func (l *Log) sealContents(removal *Record) {
+func (s sealer) sealContents(removal *Record) {
 	if removal.RemovedDirectoryID == "" {
 		return
 	}
-	for _, inside := range l.ListRecordsIn(removal.RemovedDirectoryID) {
+	for _, inside := range s.log.ListRecordsIn(removal.RemovedDirectoryID) {
 		if inside.DocumentDirectory != nil {
-			l.sealContents(inside)
+			s.sealContents(inside)
 		}
 		if !inside.group.IsSealed {
 			id, _ := inside.SetID()
-			l.SealTogether(append([]*Group{inside.group}, removeElement(l.ListOpenGroups(id), inside.group)...))
+			s.log.SealTogether(append([]*Group{inside.group}, removeElement(s.log.ListOpenGroups(id), inside.group)...))
 		}
 	}
 }

@@ -8,6 +8,9 @@ import (
 // maxCheckedRecords bounds the log in which checkAcyclic searches, because it may visit every dependency.
 const maxCheckedRecords = 256
 
+// checker verifies the invariants of a log, if package invariants is enabled.
+type checker struct{ log *Log }
+
 // checkCommitted precedes the removal of prefix. Only the hub's answer to a frozen group ends an acknowledged change.
 func checkCommitted(prefix *Group) {
 	if invariants.Enabled && prefix.Records[0].group.OperationID == "" {
@@ -16,16 +19,16 @@ func checkCommitted(prefix *Group) {
 }
 
 // checkDroppable precedes the removal of record by a rewrite.
-func (l *Log) checkDroppable(record *Record) {
+func (c checker) checkDroppable(record *Record) {
 	inode := record.Mutation.GetInode()
-	if invariants.Enabled && (!namespace.IsDirectory(inode) || len(l.ListRecordsIn(inode.GetFileId())) > 0) {
+	if invariants.Enabled && (!namespace.IsDirectory(inode) || len(c.log.ListRecordsIn(inode.GetFileId())) > 0) {
 		invariants.Failf("a rewrite drops the record of %q, which is not that of a directory without records", record.Key())
 	}
 }
 
 // checkAcyclic follows a change that may have added dependencies of changed, or on it.
-func (l *Log) checkAcyclic(changed *Group) {
-	if !invariants.Enabled || l.Len() > maxCheckedRecords {
+func (c checker) checkAcyclic(changed *Group) {
+	if !invariants.Enabled || c.log.Len() > maxCheckedRecords {
 		return
 	}
 	isFinished := map[*Group]bool{} // false while the search is beneath the group
@@ -37,7 +40,7 @@ func (l *Log) checkAcyclic(changed *Group) {
 			return
 		}
 		isFinished[group] = false
-		for _, predecessor := range l.ListPredecessors(group) {
+		for _, predecessor := range c.log.ListPredecessors(group) {
 			visit(predecessor)
 		}
 		isFinished[group] = true

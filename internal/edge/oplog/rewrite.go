@@ -40,7 +40,7 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 		if rewrite.Mutation != nil {
 			l.removeFromNameIndex(rewrite.Record)
 		} else {
-			l.checkDroppable(rewrite.Record)
+			checker{l}.checkDroppable(rewrite.Record)
 		}
 	}
 	writes := l.rewriteReferences(rewrites)
@@ -62,7 +62,7 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 		}
 	}
 	for _, rewrite := range rewrites {
-		l.checkAcyclic(rewrite.Record.group)
+		checker{l}.checkAcyclic(rewrite.Record.group)
 	}
 	return l.store.Apply(writes...)
 }

@@ -71,17 +71,17 @@ func (l *Log) SealTogether(groups []*Group) *Group {
 		writes = append(writes, record.Encode(record.formatStoreKey()))
 	}
 	l.store.Apply(append(writes, l.seal(merged)...)...)
-	l.checkAcyclic(merged)
+	checker{l}.checkAcyclic(merged)
 	return merged
 }
 
 // sealFullSets precedes the addition of records. It seals the open groups of a set that would no longer fit in one
 // group, so that each commit leaves the set in a state that it has had.
-func (l *Log) sealFullSets(records []*Record) {
+func (s sealer) sealFullSets(records []*Record) {
 	for _, record := range records {
 		id, isMember := record.SetID()
-		if open := l.ListOpenGroups(id); isMember && len(open) > 0 && countRecords(open)+len(records) > getMaxRecords(records) {
-			l.SealTogether(open)
+		if open := s.log.ListOpenGroups(id); isMember && len(open) > 0 && countRecords(open)+len(records) > getMaxRecords(records) {
+			s.log.SealTogether(open)
 		}
 	}
 }

@@ -110,8 +110,8 @@ func (l *Log) CancelWidenings(key namespace.Key, committed *api.Inode) {
 }
 
 // sealBeforeBarrier precedes the append of record. It seals all that the widenings of its name wait for.
-func (l *Log) sealBeforeBarrier(record *Record) (writes []replica.Record) {
-	if last := l.GetLast(record.Key()); !record.isBarrier() || last == nil || !namespace.IsDirectory(last.Mutation.GetInode()) {
+func (s sealer) sealBeforeBarrier(record *Record) (writes []replica.Record) {
+	if last := s.log.GetLast(record.Key()); !record.isBarrier() || last == nil || !namespace.IsDirectory(last.Mutation.GetInode()) {
 		return nil
 	}
 	isVisited := map[*Group]bool{}
@@ -119,14 +119,14 @@ func (l *Log) sealBeforeBarrier(record *Record) (writes []replica.Record) {
 	sealGroup = func(group *Group) {
 		if !isVisited[group] {
 			isVisited[group] = true
-			for _, predecessor := range l.listDependencies(group) {
+			for _, predecessor := range s.log.listDependencies(group) {
 				sealGroup(predecessor)
 			}
-			writes = append(writes, l.seal(group)...)
+			writes = append(writes, s.log.seal(group)...)
 		}
 	}
-	for _, earlier := range l.GetQueue(record.Key()) {
-		for group := range l.listAwaitedRevocations(earlier) {
+	for _, earlier := range s.log.GetQueue(record.Key()) {
+		for group := range s.log.listAwaitedRevocations(earlier) {
 			sealGroup(group)
 		}
 	}
