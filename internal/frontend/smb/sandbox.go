@@ -104,6 +104,7 @@ func (s *sandbox) enter() error {
 	if err := unix.Unshare(unix.CLONE_FS); err != nil {
 		return err
 	}
+	_ = disableCopyFileRange() // on a kernel without seccomp, a server-side copy only delays its connection
 	var setError error
 	err := s.initProcess.Process.WithHandle(func(handle uintptr) {
 		setError = unix.Setns(int(handle), unix.CLONE_NEWPID|unix.CLONE_NEWNS)
