@@ -81,7 +81,6 @@ type state struct {
 	hasFile       bool     // adoptSpare has run
 	fileSeeds     []uint32 // see spare.seeds; nil if they are unknown
 	fileEnd       uint64   // the end of the blocks that this process has written to the file
-	adoptedEnd    uint64   // the length in blocks of the spare that the segment has adopted, or 0
 	isBuffered    bool     // counts against maxBufferedCount
 	syncedCount   uint64
 	earlyRanges   []blockRange  // written beyond a gap, because calls from the partner overtake each other

@@ -90,11 +90,11 @@ func (s *Store) truncateOldestAdopter(maxCount int) bool {
 func (s *Segment) truncateTail() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	current := s.getState()
-	if current.fileEnd >= current.adoptedEnd { // also if the segment is deleted
+	size := int64(s.getState().fileEnd * BlockSize) // 0 if the segment is deleted
+	if info, err := s.store.config.FS.Stat(s.store.getPath(s.id)); size == 0 || err != nil || info.Size() <= size {
 		return
 	}
-	if err := s.modifyFile(func(file vfs.File) error { return unix.Ftruncate(int(file.Fd()), int64(current.fileEnd*BlockSize)) }); err != nil {
+	if err := s.modifyFile(func(file vfs.File) error { return unix.Ftruncate(int(file.Fd()), size) }); err != nil {
 		s.store.config.Logger.Warn("cannot truncate a segment to its blocks", "segment", s.id, "error", err)
 	}
 }
@@ -143,7 +143,6 @@ func (s *Segment) adoptSpare(end uint64) {
 			if seeds = append(seeds, largest.seeds...); slices.Contains(largest.seeds, s.seed) || fileSystem.Rename(largest.path, path) != nil {
 				s.store.removeFile(largest.path)
 			} else {
-				s.updateState(func() { s.state.adoptedEnd = uint64(largest.size) / BlockSize })
 				s.store.spares.addAdopter(s)
 				channel.Notify(s.store.deleteSignal)
 			}
