@@ -20,7 +20,9 @@ const (
 	burstPeriod    = time.Minute
 	burstRetention = 24 * time.Hour
 	maxBursts      = 1000
-	maxBurstRows   = 100_000 // that one check reads
+	maxBurstRows   = 100_000 // of one read
+	// maxBurstDelay bounds how far a check reads back for a user whose saves commit late.
+	maxBurstDelay = 6 * time.Hour
 )
 
 // burstList has what this node has detected since its start, oldest first.
@@ -38,24 +40,54 @@ func (n *Node) ListBursts() []*api.Burst {
 	return slices.Clone(n.bursts.bursts)
 }
 
-// DetectBursts reads the latest activity, and returns the bursts that have just begun. It blocks.
-func (n *Node) DetectBursts() (started []*api.Burst) {
-	type userKey struct {
-		office string
-		uid    uint32
-	}
+// userKey identifies the user of a row.
+type userKey struct {
+	office string
+	uid    uint32
+}
+
+// readRowsByUser returns the newest rows since startTime, or nil after an error. The next check reads these rows too.
+func (n *Node) readRowsByUser(startTime int64) map[userKey][]*api.Activity {
 	rowsByUser, rowCount := map[userKey][]*api.Activity{}, 0
-	startTime := n.config.Scheduler.WallTime().Add(-burstPeriod - BurstCheckInterval).UnixNano()
 	for after := []byte{}; after != nil && rowCount < maxBurstRows; {
 		page, err := n.mergeActivity(&api.Requester{}, &api.ActivityRequest{After: after, StartTime: startTime})
 		if err != nil {
-			return nil // the next check reads these rows too
+			return nil
 		}
 		for _, row := range page.Rows {
 			user := userKey{row.User.GetOffice(), row.User.GetUid()}
 			rowsByUser[user] = append(rowsByUser[user], row)
 		}
 		after, rowCount = page.Next, rowCount+len(page.Rows)
+	}
+	return rowsByUser
+}
+
+// findRunStart returns the commit time from which the log may have the saves that were made together with those of rows, or
+// startTime if that is earlier. A link that has delayed a save has spread the commits of the saves around it as far.
+func findRunStart(rows []*api.Activity, startTime int64) int64 {
+	runStart := startTime
+	for _, row := range rows {
+		if delay := row.CommitTime - row.SaveTime; row.IsDestructive && row.SaveTime != 0 && delay > int64(burstPeriod/2) {
+			runStart = min(runStart, row.SaveTime-int64(burstPeriod))
+		}
+	}
+	return max(runStart, startTime-int64(maxBurstDelay))
+}
+
+// DetectBursts reads the latest activity, and returns the bursts that have just begun. It blocks.
+func (n *Node) DetectBursts() (started []*api.Burst) {
+	startTime := n.config.Scheduler.WallTime().Add(-burstPeriod - BurstCheckInterval).UnixNano()
+	rowsByUser, oldestStart := n.readRowsByUser(startTime), startTime
+	for _, rows := range rowsByUser {
+		oldestStart = min(oldestStart, findRunStart(rows, startTime))
+	}
+	if oldestStart < startTime {
+		for user, rows := range n.readRowsByUser(oldestStart) {
+			if runStart := findRunStart(rowsByUser[user], startTime); runStart < startTime {
+				rowsByUser[user] = slices.DeleteFunc(rows, func(row *api.Activity) bool { return row.CommitTime < runStart })
+			}
+		}
 	}
 	for _, user := range slices.SortedFunc(maps.Keys(rowsByUser), func(first, second userKey) int {
 		return cmp.Or(cmp.Compare(first.office, second.office), cmp.Compare(first.uid, second.uid))

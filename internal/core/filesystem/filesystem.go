@@ -58,6 +58,8 @@ type Caller struct {
 	IsNonblocking bool
 	// IsDryRun makes such a change, or ReadDirectory, only wait. It returns ErrReady when it could proceed.
 	IsDryRun bool
+	// IsQuotaExempt admits a Rename beyond a quota, as for a revert.
+	IsQuotaExempt bool
 	// IsDeletionPending, if set for the dry run of an Unlink, keeps the file's name and path from other offices for as long as
 	// it reports true. It is polled without locks. The file may be an empty directory, whose names are then kept too.
 	IsDeletionPending func(inodeNumber uint64) bool

@@ -144,7 +144,7 @@ func (s *Session) AddRejectedRestriction(directory *api.Inode) {
 
 // SelectAuthor returns the user to whom a change of attributes by op is credited. Samba makes some of an editor's calls as root.
 func (s *Session) SelectAuthor(op *call.Operation) *api.User {
-	if op.UID == access.RootUID {
+	if op.UID == access.RootUID && op.IsRemote {
 		return s.user
 	}
 	return op.User

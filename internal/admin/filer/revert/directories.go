@@ -316,8 +316,9 @@ func (d *directoryReversion) moveBack(directory *share.Location, rows revertedDi
 	case d.reversion.isDryRun:
 		d.reversion.recordStep(share.CleanPath(first.Path), false, nil)
 	default:
-		isRespelled := key == namespace.DecodeKey(first.Key)
-		err = d.view.FileSystem.Rename(d.view.FsCaller, directory.Parent.Attributes.Node, directory.Name, parent.Attributes.Node, first.Spelling, !isRespelled)
+		caller, isRespelled := d.view.FsCaller, key == namespace.DecodeKey(first.Key)
+		caller.IsQuotaExempt = true
+		err = d.view.FileSystem.Rename(caller, directory.Parent.Attributes.Node, directory.Name, parent.Attributes.Node, first.Spelling, !isRespelled)
 		if mustWait(err) {
 			return false
 		}

@@ -199,7 +199,7 @@ func (c *Calls) Unlink(caller filesystem.Caller, parent filesystem.NodeID, name 
 
 // Rename implements filesystem.FileSystem.
 func (c *Calls) Rename(caller filesystem.Caller, parent filesystem.NodeID, name string, newParent filesystem.NodeID, newName string, noReplace bool) error {
-	if caller.IsDryRun || !c.ledger.hasQuotas.Load() {
+	if caller.IsDryRun || caller.IsQuotaExempt || !c.ledger.hasQuotas.Load() {
 		return c.NameCalls.Rename(caller, parent, name, newParent, newName, noReplace)
 	}
 	var charges []charge
