@@ -113,9 +113,10 @@ func (q *batchQueue) takeBatch() *api.CallBatch {
 		} else {
 			delete(q.remainders, part.Id)
 		}
-		if lane == api.CallPart_ORDINARY {
+		switch lane {
+		case api.CallPart_ORDINARY:
 			q.ordinaryLeadBytes += len(part.Payload)
-		} else if lane == api.CallPart_BACKGROUND {
+		case api.CallPart_BACKGROUND:
 			q.ordinaryLeadBytes -= len(part.Payload)
 		}
 		batch.Parts, byteCount = append(batch.Parts, part), byteCount+len(part.Payload)

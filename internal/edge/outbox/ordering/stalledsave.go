@@ -58,15 +58,16 @@ func (o *Order) DetectStall(probe *StallProbe) bool {
 	if probe.heldProbeCount++; heldIndex < 0 {
 		probe.heldProbeCount = 0
 	}
-	if stalled := o.policy.FindStalledSave(groups); stalled != nil {
+	switch stalled := o.policy.FindStalledSave(groups); {
+	case stalled != nil:
 		probe.refusal = &filesystem.BusyError{Refusal: stalled.NewRefusal()}
-	} else if time.Duration(probe.heldProbeCount)*stallProbeInterval >= apppolicy.MaxRecallStall {
+	case time.Duration(probe.heldProbeCount)*stallProbeInterval >= apppolicy.MaxRecallStall:
 		held := groups[heldIndex].Records[0].Mutation
 		probe.refusal = &filesystem.BusyError{Refusal: &api.Refusal{User: held.GetUser(), OpenTime: held.GetSaveTime()}}
-	} else if slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing() {
+	case slices.ContainsFunc(groups, o.isCommitFailing) || o.monitor.Now()-probe.progressTime > apppolicy.MaxRecallStall && o.isAnyCommitFailing():
 		// The second case covers the waits for other names, such as the saves that a mutex guards.
 		probe.refusal = o.newFailingCommitError()
-	} else if invariants.Enabled {
+	case invariants.Enabled:
 		o.checkProgress(probe, groups)
 	}
 	return probe.refusal != nil
