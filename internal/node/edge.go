@@ -177,6 +177,7 @@ func (e *edge) newFileSystemConfig(primaryTerm replica.PrimaryTerm) vfs.Config {
 		Patterns:        e.firm.Patterns(),
 		CacheSize:       uint64(e.config.CacheSize),
 		Shares:          e.firm.Settings().Shares,
+		MemoryLimit:     readMemoryLimit(),
 		Logger:          e.logger,
 
 		EstimateUploadWindow: func(hubTime time.Duration) uint64 { return e.packs.EstimateLink().ComputeUploadWindow(hubTime) },

@@ -30,6 +30,7 @@ type Config struct {
 	Patterns        *namepattern.Patterns          // nil selects the defaults
 	CacheSize       uint64                         // of Content, in bytes; the catalog is filled in proportion
 	Shares          []*api.Share                   // at the start; see vfs.FileSystem.SetShares
+	MemoryLimit     uint64                         // of the process, in bytes; it bounds the operation log, unless it is 0
 	Logger          *slog.Logger
 	// EstimateUploadWindow is that of committer.Office, or nil.
 	EstimateUploadWindow func(hubTime time.Duration) uint64

@@ -78,6 +78,7 @@ type Record struct {
 	holdCount      int           // of the operations that may withdraw or have amended it; see Hold
 	previous       *Record       // in the queue of its name
 	element        *list.Element // in Log.records
+	memoryBytes    uint64        // its share of Log.Usage
 }
 
 // Key returns the record's name.
@@ -143,6 +144,8 @@ func formatGroupKey(id uint64) string { return fmt.Sprintf("%s%016x", groupPrefi
 
 // Log is the operation log of an office.
 type Log struct {
+	Usage Usage
+
 	vacated []vacatedName // oldest first
 
 	store             replica.Store
@@ -435,6 +438,7 @@ func (l *Log) link(record *Record, group *Group) {
 	l.sharedSets.addRecord(record)
 	group.Records = append(group.Records, record)
 	l.byteCount += record.Draft.GetSize()
+	l.Usage.addRecord(record)
 	l.indexByName(record)
 }
 
@@ -464,6 +468,7 @@ func (l *Log) indexByName(record *Record) {
 func (l *Log) unlink(record *Record) replica.Record {
 	record.group.Records = slices.DeleteFunc(record.group.Records, func(other *Record) bool { return other == record })
 	l.byteCount -= record.Draft.GetSize()
+	l.Usage.removeRecord(record)
 	l.records.Remove(record.element)
 	l.sharedSets.removeRecord(record)
 	l.removeFromNameIndex(record)

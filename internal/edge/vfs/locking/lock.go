@@ -15,7 +15,6 @@ import (
 	"leasefs/internal/edge/conflicts/filesets"
 	"leasefs/internal/edge/conflicts/loadedsets"
 	"leasefs/internal/edge/conflicts/verdict"
-	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/edits"
 	"leasefs/internal/edge/edits/lifecycle"
 	"leasefs/internal/edge/editsession"
@@ -37,9 +36,6 @@ import (
 	"leasefs/internal/edge/vfs/ahead"
 	"leasefs/internal/edge/vfs/hubcall"
 )
-
-// maxLogRecords bounds the memory of an office that is cut off.
-const maxLogRecords = 1_000_000
 
 // Locker locks names for a call.
 type Locker struct {
@@ -90,8 +86,11 @@ func NewLocker(
 // LockNames blocks until op may change all of names. It takes them in the order of their lease keys and holds no later name
 // while it waits, so two offices cannot deadlock. It returns ErrStale if a name then differs from what the caller has checked.
 func (l *Locker) LockNames(op *call.Operation, names ...*call.Name) error {
-	if l.log.Len() >= maxLogRecords {
-		return content.ErrNoSpace
+	if err := l.log.Usage.CheckCapacity(l.config.MemoryLimit); err != nil {
+		if l.log.Usage.TakeCapacityWarning(l.monitor.Now()) {
+			l.config.Logger.Warn("changes are refused until earlier ones have committed", "error", err)
+		}
+		return err
 	}
 	names = slices.SortedFunc(slices.Values(names), func(a, b *call.Name) int {
 		return cmp.Or(l.sets.FindLeaseKey(a.Key).Compare(l.sets.FindLeaseKey(b.Key)), a.Key.Compare(b.Key))
