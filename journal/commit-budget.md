@@ -41,7 +41,7 @@ One run each, on 8 cores with a load average of 40 to 70 from other work. The fi
 | 15,000 new directories at 50 Mbit/s | 55 to 1,948 MB down; `EROFS` | 11 MB; all 32 write-opens succeed. Offline in 1 of 16 samples, which is not traced |
 | Grant bytes for each of 600 new directories, simulated | 28,691 | under 1,000 |
 | 3,000 files of 300 bytes at 2 Mbit/s | offline for 285 s | drained within 90 s, never offline |
-| 2,000 files with two streams of 64 kB at 50 Mbit/s | over half left after 90 s; up to 30 of 32 write-opens refused | 627 left after 90 s; never offline; no refusal |
+| 2,000 files with two streams of 64 kB at 50 Mbit/s | over half left after 90 s; up to 30 of 32 write-opens refused | 627 and 560 left after 90 s (two runs); never offline; no refusal |
 | A heartbeat behind 20 s of responses, simulated | 19 s | under 2 s |
 | 50 kB behind 600 files of 1 MB | 26 to 30 s | 1.0 s |
 
