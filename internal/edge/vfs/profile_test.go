@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,9 @@ func TestAddedSetExcludesOfficesWithAndWithoutItsProfile(t *testing.T) {
 			f.requireRefusal(err, "leeds")
 			alice.saveAndClose("aaa", handles...)
 			f.world.Sleep(3 * time.Second) // a refusal is kept for the retries of its caller
+			if !hasProfile[1] && filepath.Dir(aliceFile) != filepath.Dir(bobFile) {
+				f.waitForSetSaves() // without the profile, a grant brings only the commits of its own directory
+			}
 			bob.openAll(bobFile)
 			require.Equal(f, "aaa", bob.read(aliceFile))
 		})
