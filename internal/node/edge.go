@@ -31,20 +31,20 @@ type edge struct {
 	config      *config.Edge
 	controlConn *transport.Conn
 	hub         control.Caller
-	services    *services
+	services    services
 	firm        *firm.Service
 	packs       *bulk.Client
 	content     *filestore.Store
 	machine     *pair.Machine
-	userNames   sync.Map                       // a cachedName by UID
 	samba       *smb.Server                    // nil without an SMB export
 	mounted     atomic.Pointer[vfs.FileSystem] // nil while the machine does not serve
 }
 
 // services answer administrators.
 type services struct {
-	files    *filer.Service
-	recorder *performance.Recorder
+	files     *filer.Service
+	recorder  *performance.Recorder
+	userNames sync.Map // a cachedName by UID
 }
 
 // RunEdge runs a filer until ctx ends.
@@ -113,7 +113,7 @@ func (e *edge) start() error {
 		return fmt.Errorf("open content in %s: %w", directory, err)
 	}
 	e.pushClose("content", e.content.Close)
-	e.services = &services{files: filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser), recorder: performance.NewRecorder(e.countBytes)}
+	e.services.files, e.services.recorder = filer.NewService(e.hub, e.firm.Patterns(), e.firm.FindUser), performance.NewRecorder(e.countBytes)
 	e.startPerformance()
 	e.machine, err = pair.New(pair.Config{
 		Machine:   e.config.Name,

@@ -16,7 +16,7 @@ type cachedName struct {
 
 // findUserName returns the UID in decimal if it has no name.
 func (e *edge) findUserName(uid uint32) string {
-	if value, isCached := e.userNames.Load(uid); isCached {
+	if value, isCached := e.services.userNames.Load(uid); isCached {
 		if cached := value.(cachedName); cached.retryTime.IsZero() || time.Now().Before(cached.retryTime) {
 			return cached.name
 		}
@@ -32,7 +32,7 @@ func (e *edge) findUserName(uid uint32) string {
 			found = cachedName{name: number, retryTime: time.Now().Add(nameRetryInterval)}
 		}
 	}
-	e.userNames.Store(uid, found)
+	e.services.userNames.Store(uid, found)
 	return found.name
 }
 
