@@ -49,6 +49,8 @@ package api
 // Revision 5 accompanies ControlVersion 7. The hub applies these rules only from it on:
 //
 //   - A rejected change of a shared set can take effect if the lease on that set has not been revoked.
+//   - A journal has the stem of its database, and a name with a journal is not ignored in its file set.
+//   - A mkdir of a passed generation fails, unless it has been taken with that ID before.
 const MutationRevision = 5
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

@@ -84,6 +84,26 @@ func (s *Store) Lookup(ctx context.Context, key namespace.Key) (*api.Entry, erro
 	return response.GetLookup().GetEntry(), err
 }
 
+// lookupSpelling is Lookup that also finds a name under its key of format 5.
+func (s *Store) lookupSpelling(ctx context.Context, directoryID, spelling string) (*api.Entry, error) {
+	key, formerKey := namespace.NewKey(directoryID, spelling), namespace.Key{DirectoryID: directoryID, Name: namespace.FoldFormat5Name(spelling)}
+	entry, err := s.Lookup(ctx, key)
+	if err != nil || entry.GetInode() != nil || formerKey == key {
+		return entry, err
+	}
+	if former, err := s.Lookup(ctx, formerKey); err != nil || namespace.FoldName(former.GetInode().GetName()) == key.Name {
+		return former, err
+	}
+	return entry, nil
+}
+
+// HasFormat5Keys reports whether no filer of format 6 or later had used the shard of directoryID when the Store opened its lease session.
+func (s *Store) HasFormat5Keys(directoryID string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.sessions[namespace.SelectShard(directoryID, uint32(len(s.sessions)))].GetAcceptsStagedSaves()
+}
+
 // ListAncestors returns the directories from the root down to the one at sharePath.
 func (s *Store) ListAncestors(ctx context.Context, sharePath string) ([]*api.Inode, error) {
 	root, err := s.Lookup(ctx, namespace.RootKey)
@@ -92,7 +112,7 @@ func (s *Store) ListAncestors(ctx context.Context, sharePath string) ([]*api.Ino
 	}
 	directories := []*api.Inode{cmp.Or(root.GetInode(), namespace.NewRootInode())}
 	for name := range strings.FieldsFuncSeq(sharePath, func(character rune) bool { return character == '/' }) {
-		entry, err := s.Lookup(ctx, namespace.NewKey(directories[len(directories)-1].GetFileId(), name))
+		entry, err := s.lookupSpelling(ctx, directories[len(directories)-1].GetFileId(), name)
 		if err != nil {
 			return nil, fmt.Errorf("look up %q: %w", sharePath, err)
 		}

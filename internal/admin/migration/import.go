@@ -133,17 +133,21 @@ func (i *importer) importDirectory(path string, parent parentDirectory) error {
 			return fmt.Errorf("list the copy of %q: %w", path, err)
 		}
 	}
-	unmatched := map[string]*api.Entry{}
+	unmatched, bySpelling := map[string]*api.Entry{}, map[string]*api.Entry{}
 	for _, entry := range entries {
 		unmatched[entry.GetKey().GetName()] = entry
+		if name := namespace.FoldName(entry.GetInode().GetName()); bySpelling[name] == nil || name == entry.GetKey().GetName() {
+			bySpelling[name] = entry
+		}
 	}
 	slices.SortStableFunc(children, func(a, b os.DirEntry) int {
-		return rankSpelling(a.Name(), unmatched) - rankSpelling(b.Name(), unmatched)
+		return rankSpelling(a.Name(), bySpelling) - rankSpelling(b.Name(), bySpelling)
 	})
 	var directories, files []*item
 	isChanged := map[namespace.Key]bool{}
-	for index, spelling := range assignSpellings(children, directoryID == namespace.RootID) {
-		key := namespace.NewKey(directoryID, spelling)
+	spellings := assignSpellings(children, directoryID == namespace.RootID)
+	for index, name := range assignKeyNames(spellings, bySpelling, func() bool { return i.store.HasFormat5Keys(directoryID) }) {
+		key, spelling := namespace.Key{DirectoryID: directoryID, Name: name}, spellings[index]
 		next := &item{path: filepath.Join(path, children[index].Name()), Change: central.Change{Key: key, Base: unmatched[key.Name], RestoresDeleted: i.RestoresDeleted}}
 		delete(unmatched, key.Name)
 		if spelling != children[index].Name() {

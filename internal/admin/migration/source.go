@@ -80,8 +80,10 @@ func describeOtherWriter(path string, entry *api.Entry, parent parentDirectory) 
 
 // isMovedDirectory reports whether the directory of entry was created under another name.
 func isMovedDirectory(entry *api.Entry) bool {
+	key := namespace.DecodeKey(entry.GetKey())
+	formerKey := namespace.Key{DirectoryID: key.DirectoryID, Name: namespace.FoldFormat5Name(key.Name)}
 	for generation := range entry.GetDirectoryGeneration() + 1 {
-		if namespace.DeriveDirectoryID(namespace.DecodeKey(entry.GetKey()), generation) == entry.GetInode().GetFileId() {
+		if id := entry.GetInode().GetFileId(); id == namespace.DeriveDirectoryID(key, generation) || id == namespace.DeriveDirectoryID(formerKey, generation) {
 			return false
 		}
 	}

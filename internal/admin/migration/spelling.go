@@ -79,6 +79,27 @@ func assignSpellings(children []os.DirEntry, isRoot bool) []string {
 	return spellings
 }
 
+// assignKeyNames returns the name in the key of each of spellings. A shard keeps the keys of format 5 until the first later filer
+// uses it, and earlier filers can look up no others. stored has the entries of the directory by folded spelling.
+func assignKeyNames(spellings []string, stored map[string]*api.Entry, hasFormat5Keys func() bool) []string {
+	names, isUsed := make([]string, len(spellings)), map[string]bool{}
+	for _, entry := range stored {
+		isUsed[entry.GetKey().GetName()] = true
+	}
+	for index, spelling := range spellings {
+		names[index] = namespace.FoldName(spelling)
+		isUsed[names[index]] = true
+	}
+	for index, spelling := range spellings {
+		if entry := stored[names[index]]; entry != nil {
+			names[index] = entry.GetKey().GetName()
+		} else if former := namespace.FoldFormat5Name(spelling); !isUsed[former] && hasFormat5Keys() {
+			names[index], isUsed[former] = former, true
+		}
+	}
+	return names
+}
+
 func formatRenamed(name string, ordinal int) string {
 	stem, extension := namespace.SplitSetName(strings.ToValidUTF8(name, "_"))
 	if len(extension) > maxExtensionBytes {

@@ -57,13 +57,13 @@ func formatCopyName(original *api.Inode, user *api.User, saveTime time.Time, ord
 
 // FormatConflictStem returns the stem that the conflict copies of a file set share, given the spellings of its members.
 // It leaves room for the suffix of each, and for that of a later member.
-func FormatConflictStem(spellings []string, user *api.User, saveTime time.Time, ordinal int) string {
+func (r StemRule) FormatConflictStem(spellings []string, user *api.User, saveTime time.Time, ordinal int) string {
 	suffixBytes := maxExtensionBytes
 	for _, spelling := range spellings {
-		_, suffix := SplitSetName(spelling)
+		_, suffix := r.SplitName(spelling)
 		suffixBytes = max(suffixBytes, len(suffix))
 	}
-	stem, _ := SplitSetName(spellings[0])
+	stem, _ := r.SplitName(spellings[0])
 	return formatConflictStem(replaceIllegalCharacters(stem), suffixBytes, user, saveTime, "", ordinal)
 }
 

@@ -3,7 +3,6 @@ package namespace
 import (
 	"slices"
 	"strconv"
-	"strings"
 
 	"leasefs/internal/core/identifier"
 )
@@ -26,35 +25,18 @@ type SetID struct {
 }
 
 // NewSetID returns the set of key. isInDocument says whether the directory of key is a document directory.
-func NewSetID(key Key, isInDocument bool) SetID {
-	if isInDocument {
-		return SetID{DirectoryID: key.DirectoryID}
-	}
-	stem, _ := SplitSetName(key.Name)
-	return SetID{DirectoryID: key.DirectoryID, Stem: stem}
-}
+func NewSetID(key Key, isInDocument bool) SetID { return PresentStems.NewSetID(key, isInDocument) }
 
 // Contains reports whether key has the directory and stem of the set.
-func (s SetID) Contains(key Key) bool { return NewSetID(key, s.Stem == "") == s }
+func (s SetID) Contains(key Key) bool { return PresentStems.Contains(s, key) }
 
 // ListCandidates returns where to search for members: each is among names or starts with prefix.
 func (s SetID) ListCandidates() (names []string, prefix string) {
-	if s.Stem == "" {
-		return nil, ""
-	}
-	return append([]string{s.Stem}, ListJournalNames(s.Stem)...), s.Stem + "."
+	return PresentStems.ListCandidates(s)
 }
 
-// SplitSetName splits a spelled or folded name before its extension, or else before the suffix of a database journal.
-func SplitSetName(name string) (stem, suffix string) {
-	if dot := strings.LastIndexByte(name, '.'); dot > 0 && isExtension(FoldName(name[dot:])) {
-		return name[:dot], name[dot:]
-	}
-	if hyphen := strings.LastIndexByte(name, '-'); hyphen > 0 && slices.Contains(journalSuffixes, FoldName(name[hyphen:])) {
-		return name[:hyphen], name[hyphen:]
-	}
-	return name, ""
-}
+// SplitSetName splits a spelled or folded name before its extension. A journal has the stem of its database.
+func SplitSetName(name string) (stem, suffix string) { return PresentStems.SplitName(name) }
 
 // IsDocumentDirectory reports whether the files in a directory with this folded name are one document.
 func IsDocumentDirectory(name string) bool {

@@ -29,6 +29,7 @@ const CommitTimeout = 15 * time.Second
 // A save that cannot be committed does not keep the others from it. After an error the caller keeps all records.
 func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Record) error {
 	var logged, flushed []*oplog.Record
+	var sessionID string
 	for _, stored := range records {
 		if oplog.IsRecordKey(stored.Key) {
 			record, _ := oplog.DecodeRecord(stored)
@@ -43,6 +44,8 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 			record, _ := oplog.DecodeRecord(stored)
 			MarkSalvagedFlush(record)
 			flushed = append(flushed, record)
+		} else if stored.Key == replica.KeyPartialLog {
+			sessionID = string(stored.Value)
 		}
 	}
 	branches, branchIDs := fileset.DecodeBranches(records), map[namespace.SetID]string{}
@@ -55,7 +58,15 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 	MarkContentsToKeep(all, mutations)
 	memberCounts := countDocumentMembers(all)
 	all = slices.DeleteFunc(all, isDispensable)
+	replayer := NewReplayer(config, patterns, records, all, sessionID)
 	for _, batch := range batchBySet(all) {
+		if sessionID != "" && isIndependentCreation(batch) { // the leases of its own lease session would count as a collision
+			if isApplied, err := replayer.Replay(batch); err != nil {
+				return err
+			} else if isApplied {
+				continue
+			}
+		}
 		request := addTreeBranches(newSalvageRequest(batch, branches, branchIDs, patterns), branches, all)
 		if root := namespace.DecodeKey(batch[0].Mutation.GetDocumentRoot()); countDocumentMembers(batch)[root] < memberCounts[root] {
 			keepSets(request) // it has only a part of the changes in its document directory
@@ -81,6 +92,17 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 		}
 	}
 	return persistentErr
+}
+
+// isIndependentCreation reports whether batch makes one directory or file that is valid without the other records of its log.
+func isIndependentCreation(batch []*oplog.Record) bool {
+	key := batch[0].Key()
+	return batch[0].Mutation.GetBaseVersionId() == "" && !namespace.IsJournalName(key.Name) && !namespace.HasMultiFileSuffix(key.Name) &&
+		!slices.ContainsFunc(batch, func(record *oplog.Record) bool {
+			mutation := record.Mutation
+			return record.Key() != key || record.IsDeletion() || record.IsTemporary || mutation.GetCompanion() || mutation.GetMode() != api.Mutation_NORMAL ||
+				mutation.GetInode().GetOrigin() != nil || mutation.GetDocumentRoot() != nil || mutation.GetSharedSet() != nil
+		})
 }
 
 // keepSets makes the hub put the changes of request in the copies of their sets.
@@ -220,7 +242,7 @@ func sendSalvage(config Config, batch []*oplog.Record, request *api.CommitReques
 	for transfer := (&content.Transfer{}); ; transfer.IgnoreStored = true {
 		err := UploadDrafts(config, batch, request.GetMutations(), transfer, nil)
 		if err == nil {
-			_, err = callHub(&api.HubRequest{Body: &api.HubRequest_Commit{Commit: request}})
+			err = commitSalvage(config, batch, request)
 		}
 		if control.GetCode(err) != api.HubError_UPLOAD_AGAIN || transfer.IgnoreStored {
 			return err

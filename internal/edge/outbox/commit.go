@@ -96,6 +96,9 @@ func (c *Committer) commitGroup(group *oplog.Group) *blockedError {
 		case control.GetCode(err) == api.HubError_UPLOAD_AGAIN:
 			group.Transfer.IgnoreStored = true
 			c.monitor.Sleep(hubcall.RetryInterval)
+		case control.GetCode(err) == api.HubError_EXISTS && group.Records[0].IsNewDirectory(): // its generation has passed since the group was frozen
+			_ = c.preparer.prepareNewDirectory(group.Records[0]) // after a failure the hub refuses the next attempt too
+			c.monitor.Sleep(hubcall.RetryInterval)
 		case control.GetCode(err) == api.HubError_UNAVAILABLE:
 			c.config.Logger.Debug("commit interrupted", "name", group.Records[0].Key().String(), "error", err)
 			c.monitor.Sleep(hubsession.ReconnectInterval)

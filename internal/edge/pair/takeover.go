@@ -42,7 +42,10 @@ func (m *Machine) replaceRecordsLocked(entry *api.RegistryEntry) (isReplaced boo
 		history = &api.PairHistory{LeaseSessionId: identifier.Generate(m.config.Scheduler)}
 		m.monitor.Logger.Warn("taking over without some acknowledged saves", "lease_session", history.GetLeaseSessionId())
 		markers := filterByPrefix(slices.Concat(m.store.Records().ListSaveRecords(), stored), replica.PrefixWriteMarker)
-		writes = m.salvage.StageRecords(slices.DeleteFunc(stored, (*api.PairRecord).GetIsDraftMissing), "")
+		if stored = slices.DeleteFunc(stored, (*api.PairRecord).GetIsDraftMissing); len(stored) > 0 {
+			stored = append(stored, &api.PairRecord{Key: []byte(replica.KeyPartialLog), Value: []byte(entry.GetHistory().GetLeaseSessionId())})
+		}
+		writes = m.salvage.StageRecords(stored, "")
 		stored = markers
 	}
 	writes = append(writes, m.salvage.StageUnmatched(history, stored, entry.GetHistory())...)

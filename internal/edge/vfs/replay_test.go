@@ -79,6 +79,20 @@ func TestReplayAppliesRenamesAndDeletions(t *testing.T) {
 	})
 }
 
+func TestReplayedDirectoryStaysApartFromAMovedOne(t *testing.T) {
+	t.Parallel()
+	runReplay(t, []string{"a.txt"}, func(alice user) {
+		alice.mkdir("drafts")
+		alice.mkdir("drafts/sheets")
+		alice.rename("a.txt", "drafts/sheets/a.txt")
+	}, func(_ *testCluster, bob user) {
+		for _, name := range []string{"issued", "archived"} {
+			bob.mkdir("drafts")
+			bob.rename("drafts", name)
+		}
+	}, map[string]string{"drafts/sheets/a.txt": "old"})
+}
+
 func TestReplayLeavesContestedNames(t *testing.T) {
 	t.Parallel()
 	runReplay(t, []string{"a.txt", "c.txt", "d.txt", "e.txt", "f.txt"}, func(alice user) {

@@ -43,6 +43,9 @@ func (s *directoryService) removeDirectory(c *call, request *api.RemoveDirectory
 			if nameErr = state.CheckEpoch(c.requester, view.GetEpoch(c.holder.Office)); nameErr == nil || request.Salvaged {
 				nameErr = view.Directories().CheckRemovedName(request, c.holder)
 			}
+			if nameErr == nil && view.Offices().PrecedesEpoch(&api.Mutation{Fence: request.Name.Fence}) {
+				nameErr = state.NewError(api.HubError_STALE_FENCE, "fence %d of %q precedes the restore of a backup", request.Name.Fence, key)
+			}
 		}
 	}); err != nil {
 		return nil, err

@@ -91,7 +91,7 @@ func (s *setCopier) writeAppliedCopy(set *fileSet, target *setCopy, heads map[st
 		}
 		s.group.reportCopy(s.copies.writeCopy(&api.Conflict{
 			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.keys[name].Encode(),
-			OriginalPath: head.Inode.Name, CopyPath: target.formatName(head.Inode), User: last.User, SaveTime: last.SaveTime,
+			OriginalPath: head.Inode.Name, CopyPath: target.formatName(s.View, head.Inode), User: last.User, SaveTime: last.SaveTime,
 			Cause: api.Conflict_LEASE_LOST, Applied: true, IsSetIncomplete: set.isIncomplete,
 		}, &api.Entry{Inode: head.Inode, VersionId: head.VersionId, SaveTime: head.SaveTime, User: last.User}))
 	}

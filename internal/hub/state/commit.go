@@ -44,6 +44,9 @@ func (c *committer) commitGroup(command *api.CommitCommand) *api.HubError {
 		if err := c.checkTreesAreDescribed(request); err != nil && !command.Reject {
 			return err
 		}
+		if err := c.checkDirectoryGeneration(request); err != nil && command.PreviousEpoch == nil {
+			return err
+		}
 		apply := func() { outcome = c.applyGroup(request, selectVerdict(command.Reject)).outcome }
 		if command.PreviousEpoch != nil {
 			apply = func() { outcome = c.epochs.keepPreviousEpoch(command) }

@@ -73,7 +73,7 @@ func (w *copyWriter) isCopyNameFree(key namespace.Key) bool {
 }
 
 func (w *copyWriter) chooseConflictName(conflict *api.Conflict, original *api.Inode) (spelling string) {
-	return w.chooseEligibleConflictName(conflict, original, func(key namespace.Key) bool { return !w.hasKey(formatStemKey(key)) })
+	return w.chooseEligibleConflictName(conflict, original, func(key namespace.Key) bool { return !w.hasKey(w.formatStemKey(key)) })
 }
 
 func (w *copyWriter) chooseEligibleConflictName(conflict *api.Conflict, original *api.Inode, isEligible func(namespace.Key) bool) (spelling string) {

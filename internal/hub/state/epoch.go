@@ -34,6 +34,7 @@ type epochCopier struct {
 // the members of a set fit together. The hub adds no member of the backup.
 func (e *epochCopier) keepPreviousEpoch(command *api.CommitCommand) *api.OutcomeRecord {
 	g, mutations := &group{outcome: &api.OutcomeRecord{Rejected: true}}, command.Request.Mutations
+	e.stems = selectStemRule(mutations)
 	for index, m := range mutations {
 		key := namespace.DecodeKey(m.Key)
 		isLast := !slices.ContainsFunc(mutations[index+1:], func(later *api.Mutation) bool { return namespace.DecodeKey(later.Key) == key })
@@ -75,7 +76,7 @@ func (e *epochCopier) writeEpochCopy(m *api.Mutation, copyKey namespace.Key) *ap
 		User: m.User, SaveTime: m.SaveTime, Cause: api.Conflict_RESTORED_BACKUP,
 	}
 	if isInDocument := m.DocumentRoot != nil; namespace.IsDependentMember(key.Name, isInDocument) || namespace.IsJournalName(key.Name) {
-		conflict.SetId, conflict.IsSetIncomplete = identifier.Derive("epoch", copyKey.DirectoryID, namespace.NewSetID(key, isInDocument).Stem), true
+		conflict.SetId, conflict.IsSetIncomplete = identifier.Derive("epoch", copyKey.DirectoryID, e.stems.NewSetID(key, isInDocument).Stem), true
 	}
 	return e.copies.writeCopy(conflict, (&mutation{Mutation: m}).newVersion(0))
 }

@@ -13,6 +13,8 @@ import (
 type fileSet struct {
 	*api.FileSet
 	id           namespace.SetID
+	stems        namespace.StemRule
+	ignoredNames []string // IgnoredNames without the databases
 	known        map[string]*api.FileSetMember
 	mutations    map[string][]*mutation // by name
 	names        []string               // sorted; each has a mutation, or exists here or in the office
@@ -24,12 +26,49 @@ type fileSet struct {
 	appliedSave      *mutation // a save that has taken effect, and needs the applied copy of the set
 }
 
+// selectStemRule returns the rule by which the sender of mutations has formed their sets.
+func selectStemRule(mutations []*api.Mutation) namespace.StemRule {
+	if len(mutations) > 0 && mutations[0].Revision >= 5 {
+		return namespace.PresentStems
+	}
+	return namespace.Format6Stems
+}
+
+func (v View) newFileSet(message *api.FileSet) *fileSet {
+	return &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}, stems: v.stems, ignoredNames: message.IgnoredNames}
+}
+
+// newStemSet returns the set of all files with the stem of key.
+func (v View) newStemSet(key namespace.Key) *fileSet {
+	return v.newFileSet(&api.FileSet{DirectoryId: key.DirectoryID, Stem: v.stems.NewSetID(key, false).Stem})
+}
+
+// includeDatabases stops ignoring each name whose journal is a member or has one of mutations. The office ignores what is
+// named like a backup or an owner file, and the journal would be judged without its database.
+func (s *fileSet) includeDatabases(mutations []*mutation) {
+	hasJournal := map[namespace.Key]bool{}
+	addKey := func(key namespace.Key) {
+		if database, isJournal := namespace.GetDatabaseKey(key); isJournal {
+			hasJournal[database] = true
+		}
+	}
+	for _, m := range mutations {
+		addKey(m.key)
+	}
+	for _, member := range s.Members {
+		if member.VersionId != "" {
+			addKey(s.getKey(member.Name))
+		}
+	}
+	s.ignoredNames = slices.DeleteFunc(slices.Clone(s.IgnoredNames), func(name string) bool { return hasJournal[s.getKey(name)] })
+}
+
 func (s *fileSet) getKey(name string) namespace.Key {
 	return namespace.Key{DirectoryID: s.DirectoryId, Name: name}
 }
 
 func (s *fileSet) contains(key namespace.Key) bool {
-	return key.Name != "" && s.id.Contains(key) && !slices.Contains(s.IgnoredNames, key.Name)
+	return key.Name != "" && s.stems.Contains(s.id, key) && !slices.Contains(s.ignoredNames, key.Name)
 }
 
 // isSingleFile reports whether the rules for one name suffice.
@@ -54,9 +93,10 @@ func (c *setChecker) loadFileSets(requested []*api.FileSet) {
 		}
 	}
 	for _, message := range requested {
-		set := &fileSet{
-			FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem},
-			known: map[string]*api.FileSetMember{}, mutations: map[string][]*mutation{},
+		set := c.newFileSet(message)
+		set.known, set.mutations = map[string]*api.FileSetMember{}, map[string][]*mutation{}
+		if c.group.revision >= 5 {
+			set.includeDatabases(c.group.mutations)
 		}
 		isStale := func(m *mutation) bool { return !m.isCompanion && set.contains(m.key) && c.isStale(m) }
 		if message.IfStale && !slices.ContainsFunc(c.group.mutations, isStale) && !c.mayHaveLostLease(set) {
@@ -124,7 +164,7 @@ func (c *setChecker) addExistingMembers(set *fileSet) {
 		}
 		return
 	}
-	names, namePrefix := set.id.ListCandidates()
+	names, namePrefix := set.stems.ListCandidates(set.id)
 	for _, name := range names {
 		addMember(set.getKey(name), c.getName(set.getKey(name)).Head)
 	}
@@ -173,7 +213,7 @@ func (c *setChecker) isStale(m *mutation) bool {
 
 // listSetKeys returns the keys of set that have a record under prefix.
 func (v View) listSetKeys(prefix string, set *fileSet) (keys []namespace.Key) {
-	names, namePrefix := set.id.ListCandidates()
+	names, namePrefix := set.stems.ListCandidates(set.id)
 	for _, name := range names {
 		if key := set.getKey(name); v.hasKey(joinKey(prefix, key)) {
 			keys = append(keys, key)
@@ -188,7 +228,8 @@ func (v View) listSetKeys(prefix string, set *fileSet) (keys []namespace.Key) {
 
 // ListLeasedMembers returns the names of a file set that have a lease of their own, or exist beneath a directory lease.
 func (v LeaseView) ListLeasedMembers(message *api.FileSet) []namespace.Key {
-	set := &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}}
+	v.stems = namespace.PresentStems
+	set := v.newFileSet(message)
 	return slices.DeleteFunc(slices.Concat(v.listSetKeys(prefixLease, set), v.listSetKeys(prefixName, set)), func(key namespace.Key) bool {
 		_, isHeld := lease.Find(v, key)
 		return !isHeld

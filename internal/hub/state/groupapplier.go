@@ -35,9 +35,11 @@ func (c *committer) applyGroup(request *api.CommitRequest, otherShard verdict) *
 		mustTakeEffect: request.MustTakeEffect,
 		sharedSaves:    request.SharedSaves, isReplay: request.Salvaged && c.command.GetCommit() == nil, // no other salvaged group is part of a transaction
 	}
-	c.isResent, c.groupMutations = c.Offices().IsTrusted(c.holder.Office, request), request.Mutations
+	c.isResent, c.groupMutations, c.stems = c.Offices().IsTrusted(c.holder.Office, request), request.Mutations, selectStemRule(request.Mutations)
 	c.copies.beginGroup(request)
-	c.newGroupApplier(g).applyRequest(request, otherShard)
+	a := c.newGroupApplier(g)
+	a.applyRequest(request, otherShard)
+	a.edits.recordNewDirectory(request)
 	return g
 }
 

@@ -29,7 +29,7 @@ func (s *setCopier) listMissingMembers(set *fileSet, target *setCopy, save *muta
 		_, isCopied := target.keys[name]
 		placeholder := &api.Inode{Name: name}
 		if isCopied && s.sets.hasLaterVersion(set, name) ||
-			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(placeholder)) == nil && s.copies.isCopyNameFree(target.getKey(s.View, placeholder)) {
+			!isCopied && mutations == nil && namespace.ValidateName(target.formatName(s.View, placeholder)) == nil && s.copies.isCopyNameFree(target.getKey(s.View, placeholder)) {
 			missing = append(missing, member)
 		}
 	}
@@ -113,7 +113,7 @@ func (s *setCopier) completeSetCopies() {
 			conflict, key := missing.Conflict, namespace.DecodeKey(missing.Conflict.Copy)
 			s.deleteKey(joinParts(prefix, conflict.SetId))
 			target := &setCopy{BranchRecord: &api.BranchRecord{CopyStem: missing.CopyStem}}
-			conflict.OriginalPath, conflict.CopyPath = arrived.Inode.Name, target.formatName(arrived.Inode)
+			conflict.OriginalPath, conflict.CopyPath = arrived.Inode.Name, target.formatName(s.View, arrived.Inode)
 			if s.getName(key).LastVersionNumber != missing.LastVersionNumber || s.copies.isCopyNameLeased(key) || s.isLocked(key) ||
 				s.getConflict(missing.SaveConflictId).GetResolved() || namespace.ValidateName(conflict.CopyPath) != nil {
 				continue

@@ -56,12 +56,11 @@ func (p *preserver) preserveSet(m *mutation, unseen *api.Entry) bool {
 // findPreservedSet returns the set of key as the request describes it, or else the files with its stem.
 func (p *preserver) findPreservedSet(key namespace.Key) *fileSet {
 	for _, message := range p.group.requestedSets {
-		if id := (namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}); id.Contains(key) {
-			return &fileSet{FileSet: message, id: id}
+		if set := p.newFileSet(message); p.stems.Contains(set.id, key) {
+			return set
 		}
 	}
-	id := namespace.NewSetID(key, false)
-	return &fileSet{FileSet: &api.FileSet{DirectoryId: id.DirectoryID, Stem: id.Stem}, id: id}
+	return p.newStemSet(key)
 }
 
 // wasPartOfTree reports whether a set without a stem, whose names are keys, was only one of the directories of its document before the save of m.
@@ -150,7 +149,7 @@ func (p *preserver) writePreservedSet(set *fileSet, unseenName string, versions 
 		key, version := set.getKey(name), versions[name]
 		conflict := &api.Conflict{
 			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: key.Encode(), Copy: target.getKey(p.View, version.Inode).Encode(),
-			OriginalPath: version.Inode.Name, CopyPath: target.formatName(version.Inode), User: author, SaveTime: unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
+			OriginalPath: version.Inode.Name, CopyPath: target.formatName(p.View, version.Inode), User: author, SaveTime: unseen.SaveTime, Cause: api.Conflict_UNSEEN_HEAD,
 		}
 		if set.Stem == "" {
 			conflict.TreeId = target.SetId

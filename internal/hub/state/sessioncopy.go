@@ -97,7 +97,7 @@ func (s *sessionCopier) reserveCopyStem(conflict *api.Conflict, original *api.In
 	conflict.OriginalPath, conflict.CopyPath = original.Name, s.copies.chooseEligibleConflictName(conflict, original, s.Copies().isStemUnused)
 	key := s.newKey(conflict.Original.DirectoryId, conflict.CopyPath)
 	conflict.Copy = key.Encode()
-	s.setValue(formatStemKey(key), nil)
+	s.setValue(s.formatStemKey(key), nil)
 }
 
 // findGrowingConflict returns nil if the conflict does not exist, or somebody holds or has changed its copy.

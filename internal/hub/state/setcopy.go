@@ -16,16 +16,16 @@ type setCopy struct {
 	keys map[string]namespace.Key // of the copies, by the name of the original
 }
 
-func (s *setCopy) formatName(original *api.Inode) string {
+func (s *setCopy) formatName(v View, original *api.Inode) string {
 	if s.CopyStem == "" {
 		return original.Name
 	}
-	_, suffix := namespace.SplitSetName(original.Name)
+	_, suffix := v.stems.SplitName(original.Name)
 	return s.CopyStem + suffix
 }
 
 func (s *setCopy) getKey(v View, original *api.Inode) namespace.Key {
-	return v.newKey(s.CopyDirectoryId, s.formatName(original))
+	return v.newKey(s.CopyDirectoryId, s.formatName(v, original))
 }
 
 func (c *setChecker) formatBranchKey(set *fileSet) string {
@@ -139,7 +139,7 @@ func (s *setCopier) copySet(set *fileSet) (displaced []*api.Inode) {
 	newConflict := func(name string, inode *api.Inode, by *mutation) *api.Conflict {
 		return &api.Conflict{
 			Id: identifier.Derive(target.SetId, name), SetId: target.SetId, Original: set.getKey(name).Encode(), Copy: target.getKey(s.View, inode).Encode(),
-			OriginalPath: inode.Name, CopyPath: target.formatName(inode), User: by.User, SaveTime: by.SaveTime, Cause: cause,
+			OriginalPath: inode.Name, CopyPath: target.formatName(s.View, inode), User: by.User, SaveTime: by.SaveTime, Cause: cause,
 			IsSetIncomplete: s.isCopyIncomplete(set, target), TreeId: s.getTreeID(set, target),
 		}
 	}
@@ -225,7 +225,7 @@ func (s *setCopier) canUpdateCopy(target *setCopy, inodes []*api.Inode) bool {
 	}
 	return !slices.ContainsFunc(inodes, func(inode *api.Inode) bool {
 		_, isCopied := target.keys[s.foldName(inode.Name)]
-		return namespace.ValidateName(target.formatName(inode)) != nil || !isCopied && !s.copies.isCopyNameFree(target.getKey(s.View, inode)) ||
+		return namespace.ValidateName(target.formatName(s.View, inode)) != nil || !isCopied && !s.copies.isCopyNameFree(target.getKey(s.View, inode)) ||
 			s.isResent && !s.copies.isResentCopy(target.getKey(s.View, inode))
 	})
 }

@@ -39,24 +39,23 @@ func (p *setPlacer) placeSetCopy(set *fileSet, save *mutation, inodes []*api.Ino
 		spellings = append(spellings, inode.Name)
 	}
 	findOrdinal(p.isResent, func(ordinal int, mustBeResent bool) bool {
-		placed.CopyStem = namespace.FormatConflictStem(spellings, save.User, time.Unix(0, save.SaveTime), ordinal)
+		placed.CopyStem = p.stems.FormatConflictStem(spellings, save.User, time.Unix(0, save.SaveTime), ordinal)
 		return (!mustBeResent || p.copies.isResentCopy(placed.getKey(p.View, save.Inode))) && p.Copies().isStemUnused(placed.getKey(p.View, save.Inode)) &&
 			!slices.ContainsFunc(inodes, func(inode *api.Inode) bool { return !p.copies.isCopyNameFree(placed.getKey(p.View, inode)) })
 	})
-	p.setValue(formatStemKey(placed.getKey(p.View, save.Inode)), nil)
+	p.setValue(p.formatStemKey(placed.getKey(p.View, save.Inode)), nil)
 	return placed
 }
 
 // formatStemKey returns the key that reserves the stem of key for the copy of one set. Any other copy with
 // that stem would be taken for a member.
-func formatStemKey(key namespace.Key) string {
-	return joinParts(prefixCopied, key.DirectoryID, namespace.NewSetID(key, false).Stem)
+func (v View) formatStemKey(key namespace.Key) string {
+	return joinParts(prefixCopied, key.DirectoryID, v.stems.NewSetID(key, false).Stem)
 }
 
 func (v CopyView) isStemUnused(key namespace.Key) bool {
-	set := &fileSet{FileSet: &api.FileSet{DirectoryId: key.DirectoryID}, id: namespace.NewSetID(key, false)}
-	return !v.hasKey(formatStemKey(key)) &&
-		!slices.ContainsFunc(v.listSetKeys(prefixName, set), func(other namespace.Key) bool { return v.getName(other).Head.Inode != nil })
+	return !v.hasKey(v.formatStemKey(key)) &&
+		!slices.ContainsFunc(v.listSetKeys(prefixName, v.newStemSet(key)), func(other namespace.Key) bool { return v.getName(other).Head.Inode != nil })
 }
 
 // createDocumentCopy returns the ID of a new directory in this shard, so that this log entry can fill it. Its parent may

@@ -51,7 +51,7 @@ func (w *copyWriter) reserveSharedStem(save *api.Mutation) (stem string) {
 		return w.Copies().isStemUnused(getKey(set.Suffixes[0])) && !slices.ContainsFunc(append([]string{set.DirectorySuffix}, set.Suffixes...),
 			func(suffix string) bool { return !w.isCopyNameFree(getKey(suffix)) })
 	})
-	w.setValue(formatStemKey(getKey(set.Suffixes[0])), nil)
+	w.setValue(w.formatStemKey(getKey(set.Suffixes[0])), nil)
 	w.putRecord(storedKey, &api.BranchRecord{CopyStem: stem})
 	return stem
 }

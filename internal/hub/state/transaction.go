@@ -47,6 +47,9 @@ func (t *transactionTable) prepareTransaction(part *api.TransactionPart) *api.Hu
 	if err := t.commits.checkTreesAreDescribed(part.GetCommit()); err != nil {
 		return err
 	}
+	if err := t.commits.checkDirectoryGeneration(part.GetCommit()); err != nil {
+		return err
+	}
 	var lockedKeys []namespace.Key
 	var err *api.HubError
 	switch work := part.Work.(type) {

@@ -15,6 +15,7 @@ import (
 // View reads one state of a shard. Every message that it returns belongs to the caller.
 type View struct {
 	reader kv.Reader
+	stems  namespace.StemRule // of the commit group that is being applied; see selectStemRule
 }
 
 // NewView returns a View of a group's keys.

@@ -230,6 +230,9 @@ func (b *Branches) readBranchState(id namespace.SetID, directoryKey *api.Key, ma
 			isIgnored[companion] = true
 		}
 	}
+	maps.DeleteFunc(isIgnored, func(name string, _ bool) bool {
+		return b.sets.hasJournal(namespace.Key{DirectoryID: id.DirectoryID, Name: name}) && (members[name] == nil || b.sets.CanBeMember(members[name]))
+	})
 	isMemberEdited := slices.ContainsFunc(records, func(record *oplog.Record) bool { return !isIgnored[record.Key().Name] }) ||
 		slices.ContainsFunc(b.sets.ListSetSessions(id), func(edited *edits.Session) bool { return !isIgnored[edited.Key().Name] })
 	set.IsSparse = !isComplete || id.Stem == "" && !b.catalog.IsListed(id.DirectoryID)

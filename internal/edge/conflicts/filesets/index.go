@@ -197,7 +197,18 @@ func (i *Index) isSetEdited(id namespace.SetID) bool {
 
 // CanBeMember reports whether entry is a visible file that can belong to a set.
 func (i *Index) CanBeMember(entry *api.Entry) bool {
-	return !namespace.IsDirectory(entry.GetInode()) && !entry.GetHidden() && !i.config.Patterns.IsOwnerFile(entry.GetKey().GetName())
+	return !namespace.IsDirectory(entry.GetInode()) && !entry.GetHidden() && !i.isOwnerFile(namespace.DecodeKey(entry.GetKey()))
+}
+
+func (i *Index) isOwnerFile(key namespace.Key) bool {
+	return i.config.Patterns.IsOwnerFile(key.Name) && !i.hasJournal(key)
+}
+
+// hasJournal reports whether a journal of key exists, is edited or has a record. key is then a database, and a member of its set whatever its name.
+func (i *Index) hasJournal(key namespace.Key) bool {
+	return slices.ContainsFunc(edits.ListJournalKeys(key), func(journal namespace.Key) bool {
+		return i.edits.GetSession(journal) != nil || i.log.GetLast(journal) != nil || i.catalog.Get(journal).GetInode() != nil
+	})
 }
 
 func getMemberProbe(s *edits.Session) *memberProbe {
@@ -256,7 +267,7 @@ func (i *Index) ListSetSessions(id namespace.SetID) (sessions []*edits.Session) 
 // getMemberSession returns the edit session on a name of a set, or nil if it has none or is no member.
 func (i *Index) getMemberSession(id namespace.SetID, name string) *edits.Session {
 	edited := i.edits.GetSession(namespace.Key{DirectoryID: id.DirectoryID, Name: name})
-	if edited == nil || edited.State().IsCompanion() || edited.State().Role == editsession.Directory || i.config.Patterns.IsOwnerFile(name) {
+	if edited == nil || edited.State().IsCompanion() || edited.State().Role == editsession.Directory || i.isOwnerFile(edited.Key()) {
 		return nil
 	}
 	return edited

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 
 	"leasefs/internal/core/namepattern"
@@ -19,6 +20,17 @@ func Salvage(config host.Config, records []replica.Record) error {
 
 // RecoverLog implements pair.Config.Salvage.
 func RecoverLog(config host.Config, records []replica.Record, abandonedSessionID string) error {
+	for {
+		err := recoverRecords(config, records, abandonedSessionID)
+		renewal, isRenewed := errors.AsType[*committer.GenerationError](err)
+		if !isRenewed {
+			return err
+		}
+		records = renewDirectory(records, renewal) // the hub skips the records that it already has
+	}
+}
+
+func recoverRecords(config host.Config, records []replica.Record, abandonedSessionID string) error {
 	if abandonedSessionID == "" {
 		return Salvage(config, records)
 	}

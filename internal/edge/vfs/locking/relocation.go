@@ -101,6 +101,10 @@ func (r *Resolver) relocateDirectory(op *call.Operation, directory, unlinked *no
 	} else if err != nil {
 		return err
 	}
+	// A save restores a removed directory, but the hub has no record of one that a restored backup lacks.
+	if len(path) == 0 && r.hub.GetShard(key.DirectoryID).EpochStart() != 0 && r.log.GetNewDirectory(key.DirectoryID) == nil && !r.tree.IsOnBranch(unlinked.Key()) {
+		return filesystem.ErrNotFound
+	}
 	parent := r.nodes.Root()
 	for _, encoded := range path {
 		if key = namespace.DecodeKey(encoded); parent.Inode().GetFileId() != key.DirectoryID || !namespace.IsDirectory(r.tree.GetView(key).Inode) {
