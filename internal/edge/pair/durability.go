@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -127,6 +128,9 @@ func (t *PrimaryTerm) waitDurableLocked(position, draftPosition uint64) error {
 	for err != nil && t.isCurrentLocked() && flusher.SyncedCount() < appliedCount {
 		flusher.StartFlush()
 		t.monitor.ProgressMade.Wait()
+	}
+	if err != nil && (position <= t.positions.sent || t.mode.current == replica.ModePaired) && !errors.Is(err, content.ErrNoSpace) {
+		return replica.ErrUnconfirmed
 	}
 	return err
 }

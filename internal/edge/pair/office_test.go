@@ -389,7 +389,8 @@ func (m *testMachine) start() {
 		Peer:  testPeer{host, m.partner.name, &m.calls}, Hub: testHubCaller{host, o}, Logger: o.newLogger(m.name),
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {
 			o.abandonedSessionID = abandonedSessionID
-			return o.uploadRecords(store, records, o.salvaged)
+			saves := slices.DeleteFunc(slices.Clone(records), func(record replica.Record) bool { return record.Key == replica.KeyPartialLog })
+			return o.uploadRecords(store, saves, o.salvaged)
 		},
 		GetSalvageUnit: func(record replica.Record) string {
 			if strings.HasPrefix(record.Key, "s/set/") {

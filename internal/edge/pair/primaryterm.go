@@ -62,6 +62,7 @@ type termPositions struct {
 	// rank last raised the machine's rank, or is 0. Only the batches from there on count in the rank.
 	rank uint64
 	save uint64 // the last with a replica.PrefixSave record
+	sent uint64 // the last that a standby may have received before it was lost
 	// durable is fsynced in two places, with all batches before it. It is 0 until that holds for a batch of this primary term.
 	durable uint64
 }

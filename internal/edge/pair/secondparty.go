@@ -49,6 +49,9 @@ func (t *PrimaryTerm) updateModeLocked() {
 		t.mode.pairedState.Store(&replica.State{Mode: mode, Epoch: t.epoch})
 	}
 	if mode != t.mode.current {
+		if t.mode.current == replica.ModePaired {
+			t.positions.sent = t.store.Position()
+		}
 		t.monitor.Logger.Info("changed mode", "mode", mode.String(), "epoch", t.epoch)
 		t.mode.current, t.mode.previous = mode, t.mode.current
 		t.mode.quorumDeadline = t.monitor.RunClock().Now() + quorumTimeout + t.partner.ExtraTimeout()

@@ -6,6 +6,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"leasefs/api"
@@ -45,7 +46,9 @@ func FormatGuardKey(key string) string { return PrefixHoldGuard + key }
 
 // Errors of a PrimaryTerm.
 var (
-	ErrNoQuorum    = errors.New("neither the other filer nor the hub is reachable")
+	ErrNoQuorum = errors.New("neither the other filer nor the hub is reachable")
+	// ErrUnconfirmed is ErrNoQuorum for records that the standby may have received, and may take over with.
+	ErrUnconfirmed = fmt.Errorf("%w, and the standby has not answered", ErrNoQuorum)
 	ErrTermExpired = errors.New("the lease term has expired by the standby's clock")
 	ErrNotPaired   = errors.New("there is no standby; the hub must confirm")
 )

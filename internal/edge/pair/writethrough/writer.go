@@ -230,7 +230,7 @@ func (w *Writer) sendHeartbeat() {
 
 func (w *Writer) newUpdate(position uint64, history *api.PairHistory, isDrained bool) *api.RegistryUpdate {
 	state := w.config.Store.State()
-	update := &api.RegistryUpdate{Floor: state.GetRank().WithPosition(position)}
+	update := &api.RegistryUpdate{Floor: state.GetRank().WithPosition(position), History: &api.PairHistory{LeaseSessionId: state.GetHistory().GetLeaseSessionId()}}
 	if isDrained {
 		update.IsDrained, update.History, update.DiskIds = true, history, []uint64{state.GetDiskId(), state.GetPartnerDiskId()}
 	}
@@ -277,7 +277,9 @@ func (w *Writer) handleAcceptance(sent *sentUpdate) {
 		}
 	}
 	if sent.completesBatch && sent.takeCount == w.pending.takeCount {
-		w.storedHistory = sent.update.GetHistory()
+		if w.storedHistory = nil; sent.update.GetIsDrained() {
+			w.storedHistory = sent.update.GetHistory()
+		}
 	}
 	w.hooks.OnStored()
 	w.setWorking(!w.isUploadFailing)

@@ -78,7 +78,7 @@ func (s *Saver) ReleaseNameChange(change *NameChange) {
 func (s *Saver) FinishNameChange(op *call.Operation, change *NameChange, position uint64) error {
 	defer s.ReleaseNameChange(change)
 	s.log.Hold(change.checkpoint)
-	err := s.monitor.WaitDurable(position)
+	err := s.waitForChange(position)
 	if s.monitor.IsClosed() {
 		return err
 	}

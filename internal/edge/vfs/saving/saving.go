@@ -7,6 +7,7 @@ package saving
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -172,7 +173,7 @@ func (s *Saver) flushChanges(saved *nodes.Node, isFinal bool) error {
 		}
 		position := s.recordChanges(saved, draft, hasNewContent, writers, state, append(markerDeletions, s.checkpoints.SupersedeCheckpoint(saved, serial)...))
 		getSaveProgress(saved).draftPosition = position
-		err = s.monitor.WaitDurable(position)
+		err = s.waitForChange(position)
 	}
 	if err == nil && working.Failure() == nil {
 		if working.AcknowledgeSave(serial); s.monitor.Now()-startTime > idletime.Linger {
@@ -188,6 +189,15 @@ func (s *Saver) flushChanges(saved *nodes.Node, isFinal bool) error {
 	if hasNewContent && !s.monitor.IsClosed() {
 		s.flushes.FailSave(saved, workingcopy.NewRewritableFailure(err))
 		_ = s.monitor.WaitDurable(s.primaryTerm.Apply()) // even if it fails, this machine's disk has the withdrawal
+	}
+	return err
+}
+
+// waitForChange blocks until a change that a failure withdraws is durable. The withdrawal may not reach a standby that has the change.
+func (s *Saver) waitForChange(position uint64) error {
+	err := s.monitor.WaitDurable(position)
+	if errors.Is(err, replica.ErrUnconfirmed) {
+		return fmt.Errorf("%w: %w", filesystem.ErrOutcomeUnknown, err)
 	}
 	return err
 }
@@ -251,7 +261,7 @@ func (s *Saver) SyncMetadata() error {
 // confirmFlush blocks until the node's flush record would survive a failover as a version.
 func (s *Saver) confirmFlush(saved *nodes.Node) error {
 	workingcopy.Get(saved).SetFlushState(workingcopy.FlushTentative)
-	err := s.monitor.WaitDurable(s.primaryTerm.Apply(append(records.TakeMarkerDeletions(saved), workingcopy.Get(saved).EncodeFlushRecord())...))
+	err := s.waitForChange(s.primaryTerm.Apply(append(records.TakeMarkerDeletions(saved), workingcopy.Get(saved).EncodeFlushRecord())...))
 	if err != nil {
 		s.flushes.FailSave(saved, workingcopy.NewRewritableFailure(err))
 		_ = s.monitor.WaitDurable(s.primaryTerm.Apply()) // even if it fails, this machine's disk has the withdrawal

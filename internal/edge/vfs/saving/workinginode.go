@@ -39,7 +39,7 @@ func (s *Saver) ChangeWorkingInode(op *call.Operation, changed *nodes.Node, name
 	if position == 0 {
 		return nil
 	}
-	err := s.monitor.WaitDurable(position)
+	err := s.waitForChange(position)
 	if err == nil && s.checkpoints.FindCheckpoint(changed).HeldSerial() != 0 {
 		err = s.waitForHold(changed)
 	}
