@@ -1,6 +1,8 @@
 package vfs_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,22 +21,57 @@ func (u user) writeUnsaved(handle filesystem.HandleID, text string, offset int64
 
 func TestAppendsStayWhenAQuotaRefusesALaterOne(t *testing.T) {
 	t.Parallel()
-	for name, isRemote := range map[string]bool{"O_APPEND": false, "SMB": true} {
+	runCluster(t, func(f *testCluster) {
+		alice, bob, _ := f.startWithQuota()
+		carol := f.leeds.as(3)
+		refused, other := alice.openWithFlags("job/plan.dwg", appendFlags), carol.openWithFlags("job/plan.dwg", appendFlags)
+		alice.writeUnsaved(refused, "a", 60)
+		require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 61), filesystem.ErrQuotaExceeded)
+		carol.writeUnsaved(other, "c", 61)
+		require.NoError(t, carol.fs.Fsync(other))
+		alice.writeUnsaved(refused, "b", 62)
+		alice.close(refused)
+		carol.close(other)
+		f.waitUntilConverged()
+		require.Equal(t, map[string]string{"job/plan.dwg": strings.Repeat("p", 60) + "acb"}, bob.readTree("job/"))
+	})
+}
+
+func TestQuotaFailsAnIncrementalSaveOverSMB(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		alice, bob, _ := f.startWithQuota()
+		alice.caller.IsRemote = true
+		handle, saved := alice.edit("job/plan.dwg")
+		alice.writeUnsaved(handle, "a", 60)
+		require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 50), 61), filesystem.ErrQuotaExceeded)
+		require.ErrorIs(t, alice.tryClose(handle), filesystem.ErrQuotaExceeded)
+		f.waitUntilConverged()
+		require.Equal(t, saved, bob.read("job/plan.dwg"))
+		require.ElementsMatch(t, []string{saved, saved + "a"}, slices.Collect(maps.Values(bob.readTree("job/"))))
+	})
+}
+
+func TestRefusedRefillKeepsThePreviousVersion(t *testing.T) {
+	t.Parallel()
+	for name, isReleased := range map[string]bool{"published emptying": true, "unpublished emptying": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				alice, bob, _ := f.startWithQuota()
-				alice.caller.IsRemote = isRemote
-				flags, carol := filesystem.OpenFlags{Write: true, Append: !isRemote}, f.leeds.as(3)
-				refused, other := alice.openWithFlags("job/plan.dwg", flags), carol.openWithFlags("job/plan.dwg", appendFlags)
-				alice.writeUnsaved(refused, "a", 60)
-				require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 61), filesystem.ErrQuotaExceeded)
-				carol.writeUnsaved(other, "c", 61)
-				require.NoError(t, carol.fs.Fsync(other))
-				alice.writeUnsaved(refused, "b", 62)
-				alice.close(refused)
-				carol.close(other)
+				emptier := alice.openWithFlags("job/plan.dwg", forOverwriting)
+				if require.NoError(t, alice.fs.Flush(emptier)); isReleased {
+					alice.fs.Release(emptier)
+				}
+				filler := alice.openWithFlags("job/plan.dwg", appendFlags)
+				for range 2 {
+					require.ErrorIs(t, alice.tryWriteAt(filler, strings.Repeat("x", 200), 0), filesystem.ErrQuotaExceeded)
+				}
+				if !isReleased {
+					alice.fs.Release(emptier)
+				}
+				require.ErrorIs(t, alice.tryClose(filler), filesystem.ErrQuotaExceeded)
 				f.waitUntilConverged()
-				require.Equal(t, map[string]string{"job/plan.dwg": strings.Repeat("p", 60) + "acb"}, bob.readTree("job/"))
+				require.Equal(t, strings.Repeat("p", 60), strings.Join(slices.Collect(maps.Values(bob.readTree("job/"))), ""))
 			})
 		})
 	}

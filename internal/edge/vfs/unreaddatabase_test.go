@@ -13,6 +13,7 @@ import (
 // failLock makes the lock of u on parts.db fail while another office has the file, which then closes it.
 func (u user) failLock(holder user) {
 	holder.write("parts.db", "rows")
+	holder.abandonTransaction("more")
 	u.testCluster.waitUntilConverged()
 	held, reader := holder.connect(), u.openWithFlags("parts.db", filesystem.OpenFlags{})
 	_, err := u.tryLockRange(reader)

@@ -83,8 +83,10 @@ func (c *Copy) AddUnsavedWriter(writer *opens.Handle) {
 	}
 }
 
-// IsRefusedByQuota reports whether a quota has failed the save of file. A visible copy would be no valid document, and would use up the quota.
-func IsRefusedByQuota(file *nodes.Node) bool {
-	failure := Get(file).failure
-	return failure != nil && errors.Is(failure.cause, filesystem.ErrQuotaExceeded)
+// IsRefusedByQuota reports whether a quota has failed a save that has not only appended. A visible copy would be
+// no valid document, and would use up the quota. current is the view of the file's name.
+func IsRefusedByQuota(file *nodes.Node, current nodes.View) bool {
+	working := Get(file)
+	return working.failure != nil && errors.Is(working.failure.cause, filesystem.ErrQuotaExceeded) &&
+		(!working.IsOnlyAppended() || current.GetSize() == 0)
 }

@@ -158,8 +158,8 @@ func (c *Calls) Release(handle filesystem.HandleID) {
 	if c.ledger.hasQuotas.Load() {
 		c.ledger.monitor.Run(func() {
 			if writer := c.ledger.opens.Get(handle); writer != nil && slices.Equal(opens.ListWriters(writer.Node()), []*opens.Handle{writer}) {
-				if workingcopy.IsRefusedByQuota(writer.Node()) {
-					c.measureResize(writer.Node(), c.ledger.tree.GetView(writer.Node().Key()).GetSize()).addToAccounts()
+				if current := c.ledger.tree.GetView(writer.Node().Key()); workingcopy.IsRefusedByQuota(writer.Node(), current) {
+					c.measureResize(writer.Node(), current.GetSize()).addToAccounts()
 				}
 			}
 		})

@@ -167,6 +167,7 @@ func (s *Saver) Release(id filesystem.HandleID) {
 			if s.monitor.IsClosed() {
 				return nil
 			}
+			s.flushes.NoteRefusedMember(released)
 			s.flushes.ReleaseEmptiedVersion(released)
 			released.RemoveWriter()
 			s.lifecycle.DetachHandle(released)

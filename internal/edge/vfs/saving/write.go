@@ -5,6 +5,7 @@ import (
 
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/conflicts/verdict"
 	"leasefs/internal/edge/content"
 	"leasefs/internal/edge/opens"
 	"leasefs/internal/edge/workingcopy"
@@ -66,7 +67,9 @@ func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, length int, caus
 // RefuseBlockedUser implements filesystem.FileSystem.
 func (s *Saver) RefuseBlockedUser(id filesystem.HandleID, offset int64, length int) {
 	_ = s.runner.RunOnHandle(id, func(writer *opens.Handle) error { // a closed handle has no save
-		if writer.IsWriter() {
+		// A transaction ends as if its process had been killed. Its files also have the commits of other users, and
+		// its process may have closed one of them already. A journal's name alone does not make a transaction.
+		if writer.IsWriter() && !s.judge.IsJournaledWriter(writer) && !verdict.GetTrackedHandle(writer).Access().IsInTransaction() {
 			s.flushes.RefuseBlockedUser(writer, offset, length)
 		}
 		return nil

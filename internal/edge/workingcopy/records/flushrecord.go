@@ -190,9 +190,13 @@ func (f *Flushes) NoteAppend(writer *opens.Handle, offset int64) {
 	working := workingcopy.Get(written)
 	isAppend := working.IsOnlyAppended()
 	if !working.HasUnpublishedChanges() && !working.IsSaving() && working.ActiveWriteCount() <= 1 {
-		isAppend = !writer.IsCreator() && f.emptiedVersions[written] == nil && !f.sets.IsInSet(written.Key()) && !f.sets.IsDependentMember(written.Key())
+		isAppend = !writer.IsCreator() && f.emptiedVersions[written] == nil && !f.isSetMember(written)
 	}
 	working.SetOnlyAppended(isAppend && offset == int64(written.File().Size()))
+}
+
+func (f *Flushes) isSetMember(file *nodes.Node) bool {
+	return f.sets.IsInSet(file.Key()) || f.sets.IsDependentMember(file.Key())
 }
 
 // recoverCheckpoint publishes a checkpoint of the previous primary term that extends the last version of its name, and holds any other.

@@ -70,7 +70,7 @@ func (m *Markers) NoteOpenResult(caller filesystem.Caller, key namespace.Key, fl
 	}
 }
 
-// NoteLockResult follows a request for a byte-range lock, which marks any file as a database. After a granted one the
+// NoteLockResult follows a request for a byte-range lock. After a granted one the
 // client reads the file, unless it would have to roll a journal back and cannot write.
 func (m *Markers) NoteLockResult(locker *opens.Handle, err error) {
 	if m.monitor.IsClosed() {
@@ -78,7 +78,9 @@ func (m *Markers) NoteLockResult(locker *opens.Handle, err error) {
 	}
 	used := newClientDatabase(getOpener(locker), locker.Node().Key())
 	if err != nil {
-		m.addUnreadDatabase(getOpener(locker), used.Key)
+		if m.isDatabase(used.Key) {
+			m.addUnreadDatabase(getOpener(locker), used.Key)
+		}
 	} else if m.unreadDatabases.Contains(used) && (locker.IsWriter() || !slices.ContainsFunc(m.listJournals(used.Key), namespace.IsRollbackJournalName)) {
 		m.unreadDatabases.Remove(used)
 	}
