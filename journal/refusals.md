@@ -7,9 +7,10 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 
 | The handle has | Result |
 |---|---|
-| A database with a journal, or that journal, under a quota | Only the write fails. |
-| Only appends, with `O_APPEND` or over SMB | Only the write fails. The earlier appends stay. |
-| No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. |
+| A database with a journal, or that journal | Only the write fails. |
+| Only appends with `O_APPEND`, also to a new file, outside a file set | Only the write fails. The earlier appends stay. |
+| No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. The other members of its set wait. |
+| No change, after its user has emptied the file | It has half a save. |
 | Half a save, under a quota | The save fails. A truncation to the saved size and an `fsync` end the failure. |
 | Half a save, under a block | The name returns to its last version at once, and the handle keeps failing. |
 
@@ -20,16 +21,19 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 | Forget a refusal, as one server does | A program that ignores the error, or an SMB client that reports it late, writes a header that points to missing bytes. |
 | Only the rollback by truncation | SQLite truncates only a file that has grown. If its first extending write is refused, it restores the pages and calls `fsync`. |
 | Any `fsync` at the saved size ends the failure | It publishes an overwrite in place that was refused exactly at the former end. |
-| Let every pure append stay | A local program's incremental save of a PDF would leave half an update after the trailer. Over SMB nothing shows `O_APPEND`, and a disconnect leaves such bytes already. |
+| Let every pure append stay | A local program's incremental save of a PDF would leave half an update after the trailer. |
+| Let appends over SMB stay, since nothing shows `O_APPEND` there | Built first, and removed: it [published half of such a save](bugs/quota-publishes-partial-append.md) and reported success. |
 | Make `Flush` fail for every abandoned handle | True, but a user who was blocked with nothing unsaved would have to reopen each document. |
 | Exempt a final flush record from withdrawal | The next flush overwrites that record before it is durable, so its failure would still take the append. Publishing the record at once needs one condition. |
 
 ## Costs
 
 - Each child's close of a descriptor with `O_APPEND` publishes a version, as an `fsync` does. That adds one batch, for which the close does not wait.
+- A log that an SMB client extends returns to its last flush at a quota. Its later lines are in a visible copy.
 - A quota can leave the first part of a large append in the file, as on one server.
 
 ## What remains
 
 - A database without a journal file that is refused before it has grown cannot commit until all its writers have closed it.
+- One with `synchronous = OFF` as well [loses its transactions](bugs/quota-discards-unsynced-transactions.md) at the close.
 - Half a save under a quota fails the saves of the file's other handles too, since they share its bytes.

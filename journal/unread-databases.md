@@ -11,14 +11,16 @@ that client cannot delete, shrink or rename over the file until it has read it (
 | Option | Outcome |
 |---|---|
 | Let a superseded descriptor follow the new version at its lock | It removes one error, but the other readers of the node share its pages and would change version in mid-read. Outages would still give errors. |
-| Restrict after any file's refused write-open | An editor that has fallen back to reading could never overwrite the file, and a copy could not be retried. So the file must show that it is a database: a lock request, a journal, or a last save by a transaction. |
+| Restrict after any file's refused write-open | An editor that has fallen back to reading could never overwrite the file, and a copy could not be retried. So the file must show that it is a database: a journal, or a last save by a transaction. |
+| A lock request makes any file a database | Built first, and removed. A program that tried a lock on its settings could [never save them again](bugs/failed-lock-refuses-later-saves.md). |
 | Any read ends the restriction | GDAL reads the header to identify what it deletes. So it takes a granted lock, or a read of the whole file. |
 | No time limit over SMB | The filer cannot tell a computer's programs apart, so the user could not delete the file in Explorer. The limit is 30 s after the last error. A read does not end it, since clients read ahead. |
 | No guard at all on a database after a failover | An SMB client reopens its file unnoticed, and would commit the second half of a transaction. |
 
 ## Costs
 
-- A process that has failed to lock any file gets `EACCES` from its deletion until it has locked or read it. Its read-only opens of that file bypass the page cache.
+- A process that has failed to lock a database gets `EACCES` from its deletion until it has locked or read it. Its read-only opens of that file bypass the page cache.
+- A database that was last written by a copy, or without a journal file, has no protection until it has a journal.
 - The restrictions are in memory, at most 16,384, and end with a failover.
 
 ## Real programs
