@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,11 +135,11 @@ func (f *fixture) startClient(t testing.TB) {
 }
 
 // startClientWith gives a client on real time the timeouts of a filer whose control connection works, because a busy
-// machine can delay the hub's store for longer than stallTimeout.
+// machine can delay a handshake or a response for longer than stallTimeout. No test on real time has an outage.
 func (f *fixture) startClientWith(t testing.TB, connections ...Connection) {
 	options := Options{Connections: connections, Probe: f.dial(0, false)}
 	if f.listeners == nil {
-		options.Datagrams, options.MeasureOutage = startDatagramClient(t), f.dial(0, false).MeasureOutage
+		options.Datagrams, options.MeasureOutage = startDatagramClient(t), func() time.Duration { return 0 }
 	}
 	f.Client = NewClient(options)
 	t.Cleanup(f.Close)
