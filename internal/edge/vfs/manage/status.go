@@ -116,7 +116,8 @@ func (s *StatusReader) computeLabel(labeled *nodes.Node) filesystem.Label {
 	}
 	label.IsUncommitted = working.ActiveWriteCount() > 0 || working.HasUnpublishedChanges() || s.log.GetLast(labeled.Key()) != nil
 	shard := s.hub.GetShard(labeled.Key().DirectoryID)
-	isFresh := shard.IsCatalogFresh() && !slices.ContainsFunc(labeled.Parent().ListAncestors(), func(ancestor *nodes.Node) bool {
+	isNameKnown := s.tree.GetLiveInode(labeled.Key()) != nil // a reset of the catalog unlinks no node
+	isFresh := isNameKnown && shard.IsCatalogFresh() && !slices.ContainsFunc(labeled.Parent().ListAncestors(), func(ancestor *nodes.Node) bool {
 		return !s.hub.GetShard(ancestor.Key().DirectoryID).HasRecentContact() // the directory may have been moved
 	})
 	// A machine that is alone cannot know whether its partner has taken over.
