@@ -32,6 +32,32 @@ An editor whose filer also fails over cannot reopen the file until her edit sess
 
 Seed 1000011514 (at 6d58674b) fails `P2` without a loss: a hub was destroyed 0.2 s after it had given an office's lease a new fence, and the next one listed the former fence to the same office. No commit had used the new one. It is [fixed](bugs/rebuild-accepts-revoked-fence.md).
 
+## Open: a commit is visible before it is archived
+
+`durability/rebuild_undoes_commit_that_was_read` holds the archive's PUT. Another office reads the new version, the hub is lost and rebuilt, and that office's write-open then loads the old one.
+The save is not lost: it returns with its office. The window is one PUT, but lasts for a whole outage of the store for the commits that were applied before the hub noticed it.
+
+The cause is that the feed (`appendRecordLocked`), lookups, listings, the history and grants all read the applied state, and only the author's response waits (`archiveCommit`). This design is not built:
+
+1. **The archived position.** After each increment the writer reports the feed position of the state that it has stored. The leader adds it to its next command, so a successor knows it while the store is down.
+   A commit above it is *withheld*. The leader indexes those commits' names, and a new leader reads them from the stored feed. `checkArchiveWorks` bounds the index to about 5 s of commits.
+2. **The feed has two cursors.** A response omits withheld commits, and carries the announcements behind them. Its *announcement cursor* is acknowledged for the barrier and for freshness, as the one cursor is now.
+   Its *commit cursor* stops before the first withheld commit, is the one that the catalog stores, and is where the next poll resumes. Entries have positions, so a repeated one changes nothing.
+   A heartbeat and a grant name both positions, or `IsLeaseValid` would wait for a commit that cannot arrive.
+3. **Reads get the previous version.** For a withheld name, lookups, listings, the history and a grant's changes return what the history has at the archived position. They must not wait, as they do for a prepared transaction.
+   A new name shows as announced, which it was. The author's office is no exception, because its log has the save.
+4. **Only the grants of withheld names wait,** with those of their sets and of their directory's lease. They are rare, since the author keeps its lease until it has the response.
+5. A filer of an earlier version has one cursor, and is served as now.
+
+| Option | Why not |
+|---|---|
+| Stop the one cursor at the archived position | Announcements wait behind a withheld commit, so each creation and move in that shard waits for the store. |
+| Archive a commit before it is applied | Its outcome depends on the state at its place in the log, so it needs a second command and locks on its names: one more round of Raft for every commit. |
+| Let readers return the commit to a rebuilt hub | That was the design of the witnesses, above. |
+
+Others would see a save one PUT later. A hand-off would not be slower, because it already waits for the response. The work is in the reads of step 3, and in every use of a cursor at the edge.
+The simulation should first hold the archive's writes as a fault of its own.
+
 ## Replaced tests
 
 `backup_restore_starts_new_epoch` and its two variants require that the tree equals the backup, that each save has a copy with its set, and that no other user reads one. The simulation's checker has lost its exceptions for undone commits.

@@ -417,3 +417,37 @@ A model-run review. The model had written none of the changes, and nobody has re
 | A participant creates a shared model with 2,300 members | 120 s, with the filer's mutex held: each save of a member compared all sets of its group with all records. One pass takes that to 30 s, both on a loaded machine. A group's records, and without a lease on `NAME_backup` its listing, are still read for each member. |
 | One save of that model, with an `rmdir` inside. The hub is killed and the link is cut during its commit, and another office saves next. | No mixed set, loss or wrong read, in one round. Each open of a member takes about 25 ms of CPU time. |
 | The same for a geodatabase of 34,000 files | No result. The first save took 134 s and reached the other office, and the run timed out before the fault. |
+
+## Changes since c23f99d5
+
+A model-run review. The model had written none of the changes, and nobody has reviewed its own. No change admits the loss of an acknowledged save. Tests that only follow a renamed call, or only gain cases, are left out.
+
+| Change | Verdict |
+|---|---|
+| `moveddirectory_test.go` | **Had lost two tests,** because a new test had replaced the file. Both are back, and pass unchanged. |
+| Waits of 11 s in the tests of file sets, and `WaitCommitted` in `wholecommit_test.go` | Needed, since a set commits after 10 quiet seconds. They complete the set-up, and the assertions are the same. |
+| `TestAddedSetExcludesOfficesWithAndWithoutItsProfile` | **Had lost a case:** it waited for the commit before the other office's open, so the lease could have moved without it. It now opens at once, and allows the feed 1 s. |
+| `paused_save_commits_a_prefix` is replaced | Stricter. The same pause must now leave the whole old set, and a pause of 15 s is an expected failure. |
+| `rmdir_in_outage_drops_save`, `TestRemovalOfAnUnsentDirectoryKeepsADueCopy` | **Weaker, as the product is.** A directory that was made and removed in an outage now reappears in these two cases, where it stayed removed. No bytes are lost, and the copy's directory still admits no others. |
+| `TestRemovalOfAnUnsentDirectoryKeepsAnotherUsersVersion`, `TestUnsentDirectoryKeepsTheVersionsUnderItsPath` | The first requires a visible copy instead of a listed one, and the second one more listed copy. Both are still exact. |
+| `TestOtherUsersFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsKept` | The save is in the history, and no longer a listed copy. The history must have exactly that version. |
+| `TestOriginFollowsAnUnsentDirectory` | The origin in a removed directory is now that directory's name, whose records commit. Still exact. |
+| `directories/move` of the hub's state | A `mkdir` of a passed generation is refused, where it merged with the moved directory. That was the bug. |
+| The pair's fake salvage skips `KeyPartialLog` | It is a marker, and no save. |
+| The mutation `members-commit-apart` | It follows the code, and now disables both waits. It was not run. |
+| The datagram tests' timeouts | Needed, but **incomplete, and for a wrong reason.** It is [fixed](unreliable-tests.md#the-set-up-of-the-datagram-tests-gets-no-response). |
+| `scripts/test.sh` | Every stage still decides the result. The linter's standard set includes `go vet`. |
+| More clusters and scripts at once | No check changes, but each test gets less processor time. |
+| `run.py` leaves out `load/` | **CI runs none of these 13 scripts,** so it would not notice the return of their bugs. |
+| The scripts of independent tests, against their originals | Only imports, set-up helpers and docstrings differ, except in the next row. |
+| `large_rename_in_outage_stops_saves` | 600 files instead of 9,000, with a new check that the standby stays in the log. 0.6.0 fails that check, but no longer the two original ones. The original size was not run in this review. |
+
+### Promises in the manual
+
+These are narrower than at c23f99d5:
+
+- An office holds 1,000,000 uncommitted changes only with 14 GB of memory.
+- A directory from the present outage can be renamed only below 24 MiB of metadata, and a removed one can reappear.
+- A call that needs the commit of a shared model is refused after 8 s, and a shared log cannot be changed through a mapping once a second office has written it.
+- The alert counts changes once the link has committed them.
+- Other offices read a file set's save 10 s later than before, and an outage in that time keeps it from them.

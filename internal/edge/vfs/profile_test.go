@@ -64,10 +64,10 @@ func TestAddedSetExcludesOfficesWithAndWithoutItsProfile(t *testing.T) {
 			f.requireRefusal(err, "leeds")
 			alice.saveAndClose("aaa", handles...)
 			f.world.Sleep(3 * time.Second) // a refusal is kept for the retries of its caller
-			if !hasProfile[1] && filepath.Dir(aliceFile) != filepath.Dir(bobFile) {
-				f.waitForSetSaves() // without the profile, a grant brings only the commits of its own directory
-			}
 			bob.openAll(bobFile)
+			if !hasProfile[1] && filepath.Dir(aliceFile) != filepath.Dir(bobFile) {
+				f.world.Sleep(time.Second) // without the profile, the commit of another directory arrives by the change feed
+			}
 			require.Equal(f, "aaa", bob.read(aliceFile))
 		})
 	}
