@@ -196,6 +196,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The fault test, and what it found](fault-test.md)
 - [Tracing the last failures under real faults](real-fault-traces.md)
 - [The last failures of the uncooperative editors, and a review of their checks](rare-failures.md)
+- [Five tests that failed now and then](unreliable-tests.md)
 - [Tracing the suspected losses at c2f7336e](suspected-losses.md)
 - [A soak with faults](soak.md)
 - [An independent audit of the promises](audit.md)
