@@ -433,8 +433,10 @@ A model-run review. The model had written none of the changes, and nobody has re
 | `TestOtherUsersFileThatIsRenamedAndDeletedInADirectoryOfAnOutageIsKept` | The save is in the history, and no longer a listed copy. The history must have exactly that version. |
 | `TestOriginFollowsAnUnsentDirectory` | The origin in a removed directory is now that directory's name, whose records commit. Still exact. |
 | `directories/move` of the hub's state | A `mkdir` of a passed generation is refused, where it merged with the moved directory. That was the bug. |
+| `TestAppendsStayWhenAQuotaRefusesALaterOne` has no SMB case | The rule changed: that save fails again, as in 0.6.0. `TestQuotaFailsAnIncrementalSaveOverSMB` requires the previous version, and a copy with the appended bytes. |
+| `failLock` leaves a journal | Narrower, as the rule is. After a failed lock, a file that has never used a journal is no longer kept from deletion. |
 | The pair's fake salvage skips `KeyPartialLog` | It is a marker, and no save. |
-| The mutation `members-commit-apart` | It follows the code, and now disables both waits. It was not run. |
+| The mutations `members-commit-apart` and `no-base-check` | They follow the code, and the first now disables both waits. Neither was run. |
 | The datagram tests' timeouts | Needed, but **incomplete, and for a wrong reason.** It is [fixed](unreliable-tests.md#the-set-up-of-the-datagram-tests-gets-no-response). |
 | `scripts/test.sh` | Every stage still decides the result. The linter's standard set includes `go vet`. |
 | More clusters and scripts at once | No check changes, but each test gets less processor time. |
