@@ -25,10 +25,10 @@ failed_commands=()
 
 # A failure does not hide the later ones.
 run_stage() {
-  local start_seconds=$SECONDS
-  echo "+ $*"
-  "$@" || failed_commands+=("$*")
-  echo "$((SECONDS - start_seconds)) s: $*"
+  local start_seconds=$SECONDS command="$*"
+  echo "+ ${command::100}"
+  "$@" || failed_commands+=("${command::100}")
+  echo "$((SECONDS - start_seconds)) s: ${command::100}"
 }
 
 report_failures() {
@@ -51,12 +51,19 @@ if [[ ${1:-} == --fast ]]; then
   fi
   report_failures
 fi
-# These simulate sets of thousands of files on one thread. With the race detector they take 10 minutes and 20 GB.
+# Each test of these packages runs on one thread, where the race detector finds nothing and takes most of the machine.
+simulated_packages=(./internal/edge/{vfs,pair,provenance,editsession} ./internal/hub{,/multiraft} ./internal/testing/sim)
+# These simulate sets of thousands of files, whose invariants take too long to check.
 large_set_tests='TestCopyOfAGeodatabaseSkipsNoFile|TestIncompleteCopyOfASet'
-run_stage go test -race -count=1 -timeout 90m -skip "$large_set_tests" "$@" ./...
-if (($# == 0)); then
-  run_stage go test -count=1 -run "$large_set_tests" ./internal/edge/vfs
-fi
+# They use the processors while the tests of clusters wait.
+nice go test -tags invariants -count=1 -timeout 90m -skip "$large_set_tests" "$@" "${simulated_packages[@]}" &
+simulations_id=$!
+nice go test -count=1 -timeout 90m -run "$large_set_tests" "$@" ./internal/edge/vfs &
+large_sets_id=$!
+mapfile -t other_packages < <(go list ./test/... ./... | grep -vxFf <(go list "${simulated_packages[@]}"))
+run_stage go test -race -count=1 -timeout 90m "$@" "${other_packages[@]}"
+wait "$simulations_id" || failed_commands+=("go test ${simulated_packages[*]}")
+wait "$large_sets_id" || failed_commands+=("go test -run $large_set_tests")
 if ((EUID == 0)); then
   debian13_path="PATH=$PWD/.tools/debian13/bin:$PATH"
   run_stage grep '^Version 4\.22\.' <(env "$debian13_path" smbd --version)
