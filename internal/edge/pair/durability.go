@@ -15,36 +15,21 @@ import (
 // maxLagBytes bounds the batches that the standby has not fsynced when a save begins.
 const maxLagBytes = maxLogBytes / 8
 
-// getStoredPositionLocked returns the last batch that is fsynced on this machine and at the second party. In write-through
-// mode, earlier ones that are among pendingBatches still lack bytes at the hub.
-func (t *PrimaryTerm) getStoredPositionLocked() (position uint64) {
+// advanceDurableLocked follows every fsync on this machine, the standby or the hub.
+func (t *PrimaryTerm) advanceDurableLocked() {
 	flusher := t.store.Flusher()
 	if flusher.SyncedCount() <= t.positions.startAppliedCount {
-		return 0
+		return
 	}
+	var position uint64
 	if t.sender.IsPaired() {
 		position = t.sender.DurablePosition()
 	} else if position = t.writeThrough.StoredPosition(); position != 0 && position >= t.positions.save {
 		position = t.store.Position() // the hub stores nothing of the later batches
 	}
-	return min(position, flusher.SyncedPosition())
-}
-
-// advanceDurableLocked follows every fsync on this machine, the standby or the hub.
-func (t *PrimaryTerm) advanceDurableLocked() {
-	stored := t.getStoredPositionLocked()
-	if t.sender.IsPaired() {
-		t.pendingBatches.RemoveThrough(stored)
-	}
-	position := t.pendingBatches.LimitPosition(stored)
-	hasAdvanced := position > max(t.positions.durable, t.positions.start)
-	if hasAdvanced {
+	if position = min(position, flusher.SyncedPosition()); position > t.positions.durable {
 		t.positions.durable = position
-	}
-	if hasAdvanced || t.pendingBatches.LimitPosition(t.store.Position()) < t.store.Position() && t.writeThrough != nil {
 		t.monitor.DurablePositionMoved.Broadcast()
-	}
-	if hasAdvanced {
 		t.monitor.ProgressMade.Broadcast()
 	}
 }
@@ -66,7 +51,6 @@ func (t *PrimaryTerm) ReplicateDraft(draft *api.Draft) error {
 		t.monitor.ProgressMade.Wait()
 	}
 	if t.drafts.Log(held) && t.sender.IsPaired() {
-		held.MarkAwaited()
 		return nil
 	}
 	failureLimit := held.UploadFailureCount() + writethrough.MaxUploadFailureCount
@@ -99,7 +83,6 @@ func (t *PrimaryTerm) ReplicateDraft(draft *api.Draft) error {
 	case !isCopied:
 		return fmt.Errorf("%w: %d uploads have failed", t.newQuorumErrorLocked(), writethrough.MaxUploadFailureCount)
 	}
-	held.MarkAwaited()
 	return nil
 }
 
@@ -107,24 +90,10 @@ func (t *PrimaryTerm) ReplicateDraft(draft *api.Draft) error {
 func (t *PrimaryTerm) WaitDurable(position uint64) error {
 	t.monitor.Lock()
 	defer t.monitor.Unlock()
-	return t.waitDurableLocked(position, position)
-}
-
-// waitDurableLocked waits for the batches up to position. Of their drafts it needs only those of the batch at draftPosition.
-func (t *PrimaryTerm) waitDurableLocked(position, draftPosition uint64) error {
 	flusher := t.store.Flusher()
 	t.startSyncLocked(position)
-	position = max(position, t.positions.start+1)
 	appliedCount := flusher.AppliedCount()
-	err := t.waitWithQuorumLocked(t.monitor.DurablePositionMoved, func() bool {
-		if t.positions.durable >= position {
-			return true
-		} else if t.pendingBatches.Contains(draftPosition) {
-			return false
-		}
-		t.writeThrough.RequestOvertake(position)
-		return t.getStoredPositionLocked() >= position
-	})
+	err := t.waitWithQuorumLocked(t.monitor.DurablePositionMoved, func() bool { return t.positions.durable >= max(position, t.positions.start+1) })
 	for err != nil && t.isCurrentLocked() && flusher.SyncedCount() < appliedCount {
 		flusher.StartFlush()
 		t.monitor.ProgressMade.Wait()

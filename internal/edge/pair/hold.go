@@ -33,15 +33,15 @@ func (t *PrimaryTerm) WaitHeld(key string) error {
 		}); err != nil {
 			return err
 		}
-		if isSafe, err := t.secureHoldLocked(hold, key); isSafe || err != nil {
+		if isSafe, err := t.secureHoldLocked(hold); isSafe || err != nil {
 			return err
 		}
 	}
-	return t.waitForPositionLocked(t.store.Position(), key) // a batch has deleted the guard
+	return t.waitForPositionLocked(t.store.Position()) // a batch has deleted the guard
 }
 
 // secureHoldLocked blocks to copy hold to the standby, or to this disk. It returns false if that was dropped or the mode has changed.
-func (t *PrimaryTerm) secureHoldLocked(hold *holds.Hold, key string) (isSafe bool, err error) {
+func (t *PrimaryTerm) secureHoldLocked(hold *holds.Hold) (isSafe bool, err error) {
 	sender, serial, rankPosition := t.sender, hold.Serial(), t.positions.rank
 	if t.mode.current == replica.ModePaired {
 		err = sender.SendHold(hold)
@@ -51,16 +51,15 @@ func (t *PrimaryTerm) secureHoldLocked(hold *holds.Hold, key string) (isSafe boo
 		isSafe = t.holds.Contains(hold)
 	}
 	if err == nil && isSafe { // the rank outdates what either machine has stored before
-		err = t.waitForPositionLocked(max(hold.GuardPosition(), rankPosition), key)
+		err = t.waitForPositionLocked(max(hold.GuardPosition(), rankPosition))
 	}
 	isSameMode := t.isCurrentLocked() && t.positions.rank == rankPosition && (t.mode.current == replica.ModePaired && t.sender == sender || !t.sender.SendsHolds())
 	return isSafe && isSameMode, err
 }
 
-// waitForPositionLocked waits for the batches up to position, and for the drafts of the last one that has changed the guard of key.
-func (t *PrimaryTerm) waitForPositionLocked(position uint64, key string) (err error) {
+func (t *PrimaryTerm) waitForPositionLocked(position uint64) (err error) {
 	if !t.isCurrentLocked() || t.positions.durable < position {
-		err = t.waitDurableLocked(position, t.pendingBatches.FindLastPosition(replica.FormatGuardKey(key)))
+		t.monitor.RunUnlocked(func() { err = t.WaitDurable(position) })
 	}
 	return err
 }

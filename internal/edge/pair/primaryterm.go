@@ -43,7 +43,6 @@ type PrimaryTerm struct {
 	writerID       uint64
 	log            *batchlog.Log // nil after the end
 	positions      termPositions
-	pendingBatches writethrough.Batches
 	adopted        []*api.PairRecord // the batch with the holds of the previous primary term, which the partner lacks
 	holdSerial     uint64
 
@@ -63,7 +62,7 @@ type termPositions struct {
 	rank uint64
 	save uint64 // the last with a replica.PrefixSave record
 	sent uint64 // the last that a standby may have received before it was lost
-	// durable is fsynced in two places, with all batches before it. It is 0 until that holds for a batch of this primary term.
+	// durable is fsynced in two places. It is 0 until that holds for a batch of this primary term.
 	durable uint64
 }
 
@@ -159,32 +158,17 @@ func (t *PrimaryTerm) Apply(records ...replica.Record) (position uint64) {
 	return t.store.Position()
 }
 
-// listSaveKeysLocked returns the replica.PrefixSave keys that the application of records would change.
-func (t *PrimaryTerm) listSaveKeysLocked(records []replica.Record) (keys []string) {
-	for _, record := range records {
-		switch {
-		case !strings.HasPrefix(record.Key, replica.PrefixSave):
-		case record.End == "":
-			keys = append(keys, record.Key)
-		default:
-			t.records.ScanValues(record.Key, record.End, func(key string, _ []byte) bool {
-				keys = append(keys, key)
-				return true
-			})
-		}
-	}
-	return keys
-}
-
 func (t *PrimaryTerm) applyLocked(records []replica.Record) {
-	if keys := t.listSaveKeysLocked(records); len(keys) > 0 {
+	for _, record := range records {
+		if !strings.HasPrefix(record.Key, replica.PrefixSave) {
+			continue
+		}
 		t.positions.save = t.store.Position() + 1
-		t.pendingBatches.Add(t.positions.save, keys)
 		if t.sender != nil {
 			t.sender.RecordUse()
 		}
 		if t.writeThrough != nil {
-			t.writeThrough.MarkChanged(keys)
+			t.writeThrough.MarkChanged(record)
 		}
 	}
 	batch := t.store.AppendBatch(t.writerID, records, t.positions.rank != 0)

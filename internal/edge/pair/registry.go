@@ -15,7 +15,7 @@ const (
 
 func (t *PrimaryTerm) startWriteThroughLocked() {
 	config := writethrough.Config{Monitor: t.monitor, Store: t.store, Drafts: t.drafts, Partner: t.partner, Registry: t.registry}
-	t.writeThrough = writethrough.NewWriter(config, &t.pendingBatches, max(t.positions.durable, t.positions.start), writethrough.Hooks{
+	t.writeThrough = writethrough.NewWriter(config, max(t.positions.durable, t.positions.start), writethrough.Hooks{
 		NumberUpdate: t.numberUpdateLocked, SendUpdate: t.sendUpdateLocked, GetDurablePosition: func() uint64 { return t.positions.durable },
 		OnStored: t.advanceDurableLocked, OnWorkingChanged: t.updateModeLocked,
 	})

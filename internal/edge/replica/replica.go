@@ -106,15 +106,14 @@ type PrimaryTerm interface {
 	// Scan visits the keys in [start, end) in order until visit returns false.
 	Scan(start, end string, visit func(Record) bool)
 	// Apply makes records visible atomically and returns their position. Batches become durable in order,
-	// within milliseconds, whether or not anybody waits. Without a standby, later batches overtake a record whose
-	// draft the hub lacks, and the deletions of its batch.
+	// within milliseconds, whether or not anybody waits.
 	Apply(records ...Record) (position uint64)
 
 	// ReplicateDraft makes the bytes of a retained draft durable in two places. Call it before applying a record
 	// with a new draft, so that a large save does not delay the batches behind it. The bytes of a small draft,
 	// and the last ones that go to the hub, become durable only with its record.
 	ReplicateDraft(draft *api.Draft) error
-	// WaitDurable waits until the batch at position, with its drafts, and the earlier records that it has not overtaken, are fsynced in two places.
+	// WaitDurable waits until the batches up to position, with their drafts, are fsynced in two places.
 	// Without a second party it still waits for this machine's disk.
 	WaitDurable(position uint64) error
 

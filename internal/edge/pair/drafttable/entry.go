@@ -23,7 +23,6 @@ type Entry struct {
 
 	replicatingTo, replicatedTo uint64 // stream IDs
 
-	isAwaited          bool // ReplicateDraft has prepared it for an acknowledgement
 	isUploading        bool
 	uploaded           *api.Draft
 	uploadFailureCount int

@@ -21,12 +21,6 @@ func (e *Entry) GetHubDraft() (draft *api.Draft, awaitedPackIDs []string) {
 	return e.sent, e.sentPackIDs
 }
 
-// MarkAwaited says that a caller is about to wait for a record with the draft.
-func (e *Entry) MarkAwaited() { e.isAwaited = true }
-
-// IsAwaited selects the priority of an upload that a record needs.
-func (e *Entry) IsAwaited() bool { return e.isAwaited }
-
 // UploadFailureCount counts the failures since the last upload that succeeded.
 func (e *Entry) UploadFailureCount() int { return e.uploadFailureCount }
 

@@ -1,7 +1,6 @@
 package writethrough
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -24,7 +23,6 @@ const maxBacklogUploadCount = 4
 type pendingKeys struct {
 	records *recordset.Set
 	drafts  *drafttable.Table
-	batches *Batches
 
 	changedKeys  map[string]struct{} // the hub may not have the present state of these
 	backlogKeys  map[string]struct{} // the hub lacks these, or their bytes
@@ -32,16 +30,12 @@ type pendingKeys struct {
 	readyQueue   []string            // likewise, those that need no upload
 	delta        delta
 	takeCount    int // of the calls of takeChanges
-
-	// As of the last uploadChanges:
-	withheldKeys map[string]bool // the changedKeys that wait for an upload
-	blocked      map[*batch]bool // is replaced, never modified
 }
 
-func newPendingKeys(records *recordset.Set, drafts *drafttable.Table, batches *Batches, backlogPosition uint64) *pendingKeys {
+func newPendingKeys(records *recordset.Set, drafts *drafttable.Table, backlogPosition uint64) *pendingKeys {
 	p := &pendingKeys{
-		records: records, drafts: drafts, batches: batches, changedKeys: map[string]struct{}{}, backlogKeys: map[string]struct{}{},
-		delta: delta{stamps: map[string]*api.PairStamp{}, partnerKeys: map[string]struct{}{}}, withheldKeys: map[string]bool{},
+		records: records, drafts: drafts, changedKeys: map[string]struct{}{}, backlogKeys: map[string]struct{}{},
+		delta: delta{stamps: map[string]*api.PairStamp{}, partnerKeys: map[string]struct{}{}},
 	}
 	records.ScanStamps(replica.PrefixSave, kv.ComputePrefixEnd(replica.PrefixSave), func(key string, stamp *api.PairStamp) {
 		p.delta.setStamp(key, stamp)
@@ -58,37 +52,19 @@ func newPendingKeys(records *recordset.Set, drafts *drafttable.Table, batches *B
 	return p
 }
 
-func (p *pendingKeys) isWithholding() bool { return len(p.withheldKeys) > 0 }
-
-// hasChanges does not count the records of blocked batches, because sending a part of one ends the drained state.
-func (p *pendingKeys) hasChanges() bool {
-	if !p.isWithholding() || len(p.readyQueue) > 0 {
-		return len(p.changedKeys)+len(p.readyQueue) > 0
-	}
-	blockedKeys := maps.Clone(p.withheldKeys)
-	for _, listed := range p.batches.batches {
-		if p.blocked[listed] {
-			for _, key := range listed.keys {
-				blockedKeys[key] = true
-			}
-		} else if !listed.isSent {
-			return true
-		}
-	}
-	for key := range p.changedKeys {
-		if !blockedKeys[key] {
-			return true
-		}
-	}
-	return false
-}
+func (p *pendingKeys) hasChanges() bool { return len(p.changedKeys)+len(p.readyQueue) > 0 }
 
 func (p *pendingKeys) hasBacklog() bool { return len(p.backlogKeys) > 0 }
 
-func (p *pendingKeys) markChanged(keys []string) {
-	for _, key := range keys {
-		p.changedKeys[key] = struct{}{}
+func (p *pendingKeys) markChanged(record replica.Record) {
+	if record.End == "" {
+		p.changedKeys[record.Key] = struct{}{}
+		return
 	}
+	p.records.ScanValues(record.Key, record.End, func(key string, _ []byte) bool {
+		p.changedKeys[key] = struct{}{}
+		return true
+	})
 }
 
 func (p *pendingKeys) extendDelta(changes []*api.PairRecord) {
@@ -99,27 +75,20 @@ func (p *pendingKeys) extendDelta(changes []*api.PairRecord) {
 	}
 }
 
-// uploadChanges withholds the changed records that have to wait for their bytes, and uploads those, the smallest first.
-// It reports whether one keeps failing.
-func (p *pendingKeys) uploadChanges(durablePosition uint64) (isFailing bool) {
-	var uploads []*drafttable.Entry
-	clear(p.withheldKeys)
+// uploadChanges reports whether a changed record has to wait for its bytes, and whether those fail to upload.
+func (p *pendingKeys) uploadChanges(durablePosition uint64) (isBlocked, isFailing bool) {
+	uploadCount := 0
 	for _, key := range slices.Sorted(maps.Keys(p.changedKeys)) {
-		if held := p.records.GetEntry(key); held != nil && held.NeedsUploadBeforeRecord(durablePosition) {
-			p.withheldKeys[key], uploads = true, append(uploads, held)
-			isFailing = isFailing || held.UploadFailureCount() >= MaxUploadFailureCount
+		held := p.records.GetEntry(key)
+		if held == nil || !held.NeedsUploadBeforeRecord(durablePosition) {
+			continue
+		}
+		isBlocked, isFailing = true, isFailing || held.UploadFailureCount() >= MaxUploadFailureCount
+		if uploadCount++; uploadCount <= drafttable.MaxParallelCopyCount {
+			p.drafts.StartUpload(held, true)
 		}
 	}
-	slices.SortStableFunc(uploads, func(a, b *drafttable.Entry) int { return cmp.Compare(a.Draft().GetSize(), b.Draft().GetSize()) })
-	for _, held := range uploads[:min(len(uploads), drafttable.MaxParallelCopyCount)] {
-		p.drafts.StartUpload(held, held.IsAwaited())
-	}
-	p.blocked = p.batches.findBlocked(p.withheldKeys, func(key string) bool {
-		_, isChanged := p.changedKeys[key]
-		_, isFound := p.records.ReadValue(key)
-		return isChanged && !isFound
-	})
-	return isFailing
+	return isBlocked, isFailing
 }
 
 // uploadBacklog keeps uploads of the backlog in progress, and queues the keys whose bytes have arrived.
@@ -141,16 +110,12 @@ func (p *pendingKeys) uploadBacklog() {
 	}
 }
 
-// takeChanges returns the changed records that are not withheld, in the hub's form, and about backlogBytes of the backlog's.
+// takeChanges returns the changed records in the hub's form, and about backlogBytes of the backlog's.
 // The hub needs awaitedPackIDs before any of them.
 func (p *pendingKeys) takeChanges(backlogBytes int) (records []*api.PairRecord, awaitedPackIDs []string) {
 	p.takeCount++
 	var deletions []*api.PairRecord
 	takeRecord := func(key string) (byteCount int) {
-		if p.withheldKeys[key] {
-			return 0
-		}
-		delete(p.changedKeys, key)
 		delete(p.backlogKeys, key)
 		record := p.records.ReadRecord(key)
 		if p.delta.setStamp(key, record.GetStamp()); record == nil {
@@ -172,7 +137,7 @@ func (p *pendingKeys) takeChanges(backlogBytes int) (records []*api.PairRecord, 
 	for _, key := range slices.Sorted(maps.Keys(p.changedKeys)) {
 		takeRecord(key)
 	}
-	p.batches.markSent(p.blocked)
+	clear(p.changedKeys)
 	for byteCount := 0; len(p.readyQueue) > 0 && byteCount < backlogBytes; p.readyQueue = p.readyQueue[1:] {
 		if _, isInBacklog := p.backlogKeys[p.readyQueue[0]]; isInBacklog {
 			byteCount += takeRecord(p.readyQueue[0])

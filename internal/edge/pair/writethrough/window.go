@@ -24,9 +24,8 @@ type sentUpdate struct {
 	page           []*api.PairRecord // its save records
 	byteCount      int               // of page
 	completesBatch bool
-	blocked        map[*batch]bool // the batches that it does not complete
-	takeCount      int             // pendingKeys.takeCount when page was taken
-	head           *api.PairStamp  // fsynced on this machine before sendTime
+	takeCount      int            // pendingKeys.takeCount when page was taken
+	head           *api.PairStamp // fsynced on this machine before sendTime
 	sendTime       time.Duration
 	isFull         bool // the window was well used at sendTime
 }

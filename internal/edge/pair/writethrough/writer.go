@@ -4,8 +4,6 @@
 // Invariants:
 //   - The hub never gets a floor that this machine's disk is below.
 //   - A record reaches the hub without its bytes only if those were in two places before, or are corrupt.
-//   - Any other record is withheld until the hub has its bytes, and so are the deletions of its batch. Other records overtake
-//     it. A set that lacks such a part of a batch is neither drained nor a delta, so a takeover salvages both it and the disks.
 //   - The updates in flight have consecutive sequences, and the hub applies each only after the one before it.
 package writethrough
 
@@ -20,6 +18,7 @@ import (
 	"leasefs/internal/edge/pair/monitor"
 	"leasefs/internal/edge/pair/partnerlink"
 	"leasefs/internal/edge/pair/registryclient"
+	"leasefs/internal/edge/replica"
 )
 
 const (
@@ -59,7 +58,6 @@ type Writer struct {
 
 	window          window
 	awaitedPosition uint64
-	isOvertakeDue   bool   // a caller waits for a position after sentPosition and needs no withheld record
 	sentPosition    uint64 // the hub has the batches up to here once it has all updates in flight
 	storedPosition  uint64
 	storedHistory   *api.PairHistory // of storedPosition, while the set is drained and no later record has been taken
@@ -70,15 +68,14 @@ type Writer struct {
 }
 
 // NewWriter starts a set. The save records up to backlogPosition are its backlog. It sends nothing before Run.
-func NewWriter(config Config, batches *Batches, backlogPosition uint64, hooks Hooks) *Writer {
-	batches.markUnsent()
+func NewWriter(config Config, backlogPosition uint64, hooks Hooks) *Writer {
 	return &Writer{
 		config: config, hooks: hooks, window: newWindow(config.Monitor.Now() - heartbeatInterval),
-		pending: newPendingKeys(config.Store.Records(), config.Drafts, batches, backlogPosition),
+		pending: newPendingKeys(config.Store.Records(), config.Drafts, backlogPosition),
 	}
 }
 
-// StoredPosition is that of the last batch that the hub has, apart from the withheld records, or 0. w may be nil.
+// StoredPosition is that of the last batch that the hub has, or 0. w may be nil.
 func (w *Writer) StoredPosition() uint64 {
 	if w == nil {
 		return 0
@@ -92,18 +89,8 @@ func (w *Writer) IsWorking() bool { return w != nil && w.isWorking }
 // IsDrained reports whether the hub has all save records as of StoredPosition, with their bytes.
 func (w *Writer) IsDrained() bool { return w.storedHistory != nil }
 
-// MarkChanged accompanies the application of the replica.PrefixSave records with keys.
-func (w *Writer) MarkChanged(keys []string) { w.pending.markChanged(keys) }
-
-// RequestOvertake has an update sent for position although all unsent batches are blocked. w may be nil.
-func (w *Writer) RequestOvertake(position uint64) {
-	if w == nil || w.isOvertakeDue || position <= w.sentPosition {
-		return
-	}
-	if w.isOvertakeDue = true; w.pending.isWithholding() {
-		w.config.Monitor.WorkDue.Broadcast()
-	}
-}
+// MarkChanged precedes the application of a replica.PrefixSave record.
+func (w *Writer) MarkChanged(record replica.Record) { w.pending.markChanged(record) }
 
 // WasDrained reports that the set has been drained, so no acknowledged save depends on the partner's disk. w may be nil.
 func (w *Writer) WasDrained() bool { return w != nil && w.wasDrained }
@@ -135,13 +122,12 @@ func (w *Writer) Run() {
 			continue
 		}
 		w.pending.uploadBacklog()
-		w.isUploadFailing = w.pending.uploadChanges(w.hooks.GetDurablePosition())
-		isWithholding := w.pending.isWithholding()
-		hasChanges := w.pending.hasChanges() || isWithholding && (w.isOvertakeDue || w.sentPosition == 0)
-		switch delay := w.computeSendTime(hasChanges) - monitor.Now(); {
+		var isBlocked bool
+		isBlocked, w.isUploadFailing = w.pending.uploadChanges(w.hooks.GetDurablePosition())
+		switch delay := w.computeSendTime(!isBlocked && w.pending.hasChanges()) - monitor.Now(); {
 		case delay > 0:
 			monitor.WorkDue.WaitTimeout(delay)
-		case isWithholding && !hasChanges:
+		case isBlocked:
 			w.sendHeartbeat()
 		default:
 			w.sendChanges()
@@ -184,24 +170,20 @@ func (w *Writer) sendChanges() {
 	state, head := w.config.Store.State(), w.config.Store.Head()
 	history, delta := state.GetHistory(), &w.pending.delta
 	records, awaitedPackIDs := w.pending.takeChanges(w.window.maxBytes/2 - w.window.byteCount)
-	isWithholding, blocked := w.pending.isWithholding(), w.pending.blocked
-	if w.isOvertakeDue = false; len(records) > 0 || isWithholding {
+	if len(records) > 0 {
 		w.storedHistory = nil
 	}
-	last, digest := w.newUpdate(head.GetPosition(), history, !w.pending.hasBacklog() && !isWithholding), delta.digest
+	last, digest := w.newUpdate(head.GetPosition(), history, !w.pending.hasBacklog()), delta.digest
 	for {
 		page := records[:countPageRecords(records, w.window.maxBytes)]
 		update, isLast := last, len(page) == len(records)
 		completed := &api.PairDelta{RecordDigest: digest[:], DiskId: state.GetPartnerDiskId(), Floor: last.GetFloor(), History: history}
 		if !isLast {
 			update, completed = w.newUpdate(w.sentPosition, nil, false), nil
-		} else if isWithholding {
-			completed = nil
 		}
 		update.AwaitedPackIds, awaitedPackIDs = awaitedPackIDs, nil
 		update.Records = slices.Concat(page, delta.listRecords(page, head, completed))
-		if !w.startUpdate(&sentUpdate{update: update, page: page, completesBatch: isLast, blocked: blocked, takeCount: w.pending.takeCount}) {
-			w.pending.batches.markUnsent()
+		if !w.startUpdate(&sentUpdate{update: update, page: page, completesBatch: isLast, takeCount: w.pending.takeCount}) {
 			w.pending.returnChanges(records)
 			return
 		}
@@ -273,7 +255,6 @@ func (w *Writer) handleAcceptance(sent *sentUpdate) {
 		if accepted.completesBatch {
 			w.storedPosition = accepted.update.GetFloor().GetPosition()
 			w.wasDrained = w.wasDrained || accepted.update.GetIsDrained()
-			w.pending.batches.removeStored(w.storedPosition, accepted.blocked)
 		}
 	}
 	if sent.completesBatch && sent.takeCount == w.pending.takeCount {
@@ -296,7 +277,6 @@ func (w *Writer) handleFailure(sent *sentUpdate) {
 	for _, abandoned := range w.window.removeAll(w.config.Monitor.Now(), !isPackCollected) {
 		w.pending.returnChanges(abandoned.page)
 	}
-	w.pending.batches.markUnsent()
 	w.hasFailed, w.sentPosition = true, w.storedPosition
 	w.setWorking(false)
 }

@@ -115,11 +115,7 @@ func (s *Saver) storeCheckpoint(written *nodes.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	position := s.primaryTerm.Apply()
-	if err := s.monitor.WaitDurable(getSaveProgress(written).draftPosition); err != nil { // later batches can overtake its bytes
-		return err
-	}
-	return s.monitor.WaitDurable(position)
+	return s.monitor.WaitDurable(s.primaryTerm.Apply())
 }
 
 // replicateCheckpoint blocks until the node's present bytes are in two places, and stores their record.
@@ -129,7 +125,7 @@ func (s *Saver) replicateCheckpoint(written *nodes.Node, state *records.Checkpoi
 	state.BeginReplication()
 	err := s.monitor.RunUnlocked(func() error { return s.primaryTerm.ReplicateDraft(draft) })
 	if state.EndReplication(err); err == nil && s.checkpoints.LacksChanges(written, state, serial) {
-		getSaveProgress(written).draftPosition = s.checkpoints.PutCheckpoint(written, draft, serial)
+		s.checkpoints.PutCheckpoint(written, draft, serial)
 	}
 	s.monitor.Changed().Broadcast()
 	return err

@@ -96,7 +96,6 @@ func New(
 type saveProgress struct {
 	isPublishScheduled    bool
 	isCheckpointScheduled bool
-	draftPosition         uint64 // of the last batch with a new draft of the node
 }
 
 func getSaveProgress(n *nodes.Node) *saveProgress {
@@ -171,9 +170,8 @@ func (s *Saver) flushChanges(saved *nodes.Node, isFinal bool) error {
 		if working.IsUnchangedSince(serial) && state != workingcopy.FlushUnfinished {
 			markerDeletions = records.TakeMarkerDeletions(saved)
 		}
-		position := s.recordChanges(saved, draft, hasNewContent, writers, state, append(markerDeletions, s.checkpoints.SupersedeCheckpoint(saved, serial)...))
-		getSaveProgress(saved).draftPosition = position
-		err = s.waitForChange(position)
+		err = s.waitForChange(s.recordChanges(saved, draft, hasNewContent, writers, state,
+			append(markerDeletions, s.checkpoints.SupersedeCheckpoint(saved, serial)...)))
 	}
 	if err == nil && working.Failure() == nil {
 		if working.AcknowledgeSave(serial); s.monitor.Now()-startTime > idletime.Linger {
@@ -251,8 +249,6 @@ func (s *Saver) SyncMetadata() error {
 	return s.runner.Run(filesystem.Caller{}, func(*call.Operation) error {
 		if s.appender.LastPosition() == 0 {
 			return nil
-		} else if s.primaryTerm.State().Mode == replica.ModeWriteThrough { // the last record may be a recovery copy that awaits its upload
-			return s.monitor.WaitDurable(s.primaryTerm.Apply())
 		}
 		return s.monitor.WaitDurable(s.appender.LastPosition())
 	})

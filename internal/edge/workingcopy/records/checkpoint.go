@@ -122,13 +122,13 @@ func (c *Checkpoints) GetCheckpoint(written *nodes.Node) *Checkpoint {
 }
 
 // PutCheckpoint stores a draft that is durable in two places.
-func (c *Checkpoints) PutCheckpoint(written *nodes.Node, draft *api.Draft, serial uint64, otherWrites ...replica.Record) (position uint64) {
+func (c *Checkpoints) PutCheckpoint(written *nodes.Node, draft *api.Draft, serial uint64, otherWrites ...replica.Record) {
 	state := c.GetCheckpoint(written)
 	write := replica.NewDeletion(state.storeKey)
 	if state.record, state.serial = c.buildRecord(written, draft), serial; state.record != nil {
 		write = state.record.Encode(write.Key)
 	}
-	return c.primaryTerm.Apply(append(otherWrites, write)...)
+	c.primaryTerm.Apply(append(otherWrites, write)...)
 }
 
 // buildRecord returns the checkpoint of a node whose bytes are draft, or nil if that would hold nobody's work.
