@@ -1,4 +1,6 @@
-# Saves overtake a batch that awaits its upload
+# Why no save overtakes a batch that awaits its upload
+
+Overtaking was built in 15fc17db, documented in 5de140b3, and [undone](#what-broke) by the commit "Send batches to the hub strictly in order again".
 
 ## Problem
 
@@ -17,14 +19,14 @@ Only the last was built. The others were rejected by reasoning.
 | Let a takeover continue from the set without the withheld records | The set's history would include the batch, so the returning primary would discard its bytes instead of salvaging them. |
 | **Withhold the record and the deletions of its batch** | |
 
-## The rule
+## The rule that was tried
 
 - A record is withheld while its bytes are in one place. A batch with a withheld key is **blocked**, and its deletions are withheld too. That can block an earlier batch, whose record it deletes.
 - Every other record reaches the hub in order. `WaitDurable` waits for those up to its position, and for the withheld records only of the batch at that position.
   A checkpoint and a hold therefore name the batch with their bytes.
 - A set that lacks a part of a batch is neither drained nor a delta.
 
-## Takeovers
+## Takeovers, as designed
 
 | The primary dies | Result |
 |---|---|
@@ -34,3 +36,15 @@ Only the last was built. The others were rejected by reasoning.
 
 The first design sent the other records of a blocked batch at once. That would have cost the lease session after each failed upload, which `TestRecordWhoseBytesAreLostInFlightReplacesNoSave` forbids.
 They now travel only with a batch or a wait that overtakes them.
+
+## What broke
+
+An independent test showed [three failures](bugs/overtaking-undoes-acknowledged-changes.md), in one run each. In all, the standby is down, an SMB client disconnects in mid-save, and the primary dies during the upload of the recovery copy.
+
+| Wrong guess | What happened |
+|---|---|
+| A salvage keeps each overtaking change | It keeps bytes. Acknowledged renames and deletions were undone for good, and saves became conflict copies. The primary's return with its disk repaired nothing. |
+| A record and the deletion of what it replaces are in one batch | The recovery copy and the deletion of its checkpoint are two. The deletion overtook the copy, so the loss of the primary's disk lost 1 MiB that the hub had stored. |
+| Only another user's save costs the lease session | That deletion alone did. A save that was on both disks became a copy, and the office's leased files were refused for a term. |
+
+The wait loses nothing, so it is the lesser bug, and stays open. Another attempt needs a set that a takeover can continue from while a record is missing, and one batch for each replacement of a record.
