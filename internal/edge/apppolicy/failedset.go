@@ -20,6 +20,8 @@ const maxFailedSaveDelay = time.Hour
 type memberFailure struct {
 	key  namespace.Key
 	time time.Duration
+	// awaitsStep is set until the save has published a member. The records before that are of an earlier, whole save.
+	awaitsStep bool
 }
 
 // isEndedBy reports whether step saves the member after all, or is a later attempt of the program. The steps with which it aborts
@@ -37,8 +39,20 @@ func (p *Policy) NoteFailedMember(key namespace.Key, uid uint32) {
 	saver := setSaver{p.sets.FindDocumentID(key), uid}
 	save, _ := p.setSaves.bySaver.Peek(saver)
 	if save != nil && !save.members[key] && (save.hasSeveralMembers || key != save.timer.Key()) && p.log.GetLast(save.timer.Key()) != nil {
-		p.setSaves.failures[saver] = &memberFailure{key, p.monitor.Now()}
+		p.setSaves.failures[saver] = &memberFailure{key: key, time: p.monitor.Now()}
 	}
+}
+
+// NoteFailedFirstMember is NoteFailedMember for a save whose other members are written and not yet published.
+func (p *Policy) NoteFailedFirstMember(key namespace.Key, uid uint32) {
+	saver := setSaver{p.sets.FindDocumentID(key), uid}
+	if failure := p.setSaves.failures[saver]; !p.setSaves.hasSetLease(key) || failure != nil && !failure.awaitsStep {
+		return
+	}
+	if !p.setSaves.bySaver.Contains(saver) { // its eviction bounds failures
+		p.setSaves.bySaver.Add(saver, &setSave{members: map[namespace.Key]bool{}})
+	}
+	p.setSaves.failures[saver] = &memberFailure{key: key, time: p.monitor.Now(), awaitsStep: true}
 }
 
 // findFailure returns the failure of the save that record belongs to, or nil. The dispatcher asks about each record of a large save again and again.
@@ -50,7 +64,10 @@ func (s *setSaves) findFailure(record *oplog.Record) (setSaver, *memberFailure) 
 		return setSaver{}, nil
 	}
 	saver := setSaver{s.sets.FindDocumentID(record.Key()), record.Mutation.GetUser().GetUid()}
-	return saver, s.failures[saver]
+	if failure := s.failures[saver]; failure != nil && !failure.awaitsStep {
+		return saver, failure
+	}
+	return saver, nil
 }
 
 // AwaitsRepeatedSave reports whether the commit of record waits for the repetition of a failed save.

@@ -120,8 +120,10 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 	if record.Draft.GetSize() > 0 { // a member that is emptied or deleted has its contents still to come
 		save.members[key] = true
 	}
-	if p.setSaves.failures[saver].isEndedBy(record, now) {
+	if failure := p.setSaves.failures[saver]; failure.isEndedBy(record, now) {
 		delete(p.setSaves.failures, saver)
+	} else if failure != nil {
+		failure.awaitsStep = false
 	}
 	p.hints.Stop(&save.timer, now)
 	save.timer = idletime.Timer{Purpose: idletime.ForSetSave, DirectoryID: key.DirectoryID, Name: key.Name, UID: saver.uid}

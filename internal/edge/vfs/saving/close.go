@@ -157,7 +157,7 @@ func (s *Saver) Release(id filesystem.HandleID) {
 		closed := released.Node()
 		working := workingcopy.Get(closed)
 		if released.IsWriter() {
-			if released.BeginRelease() {
+			if s.flushes.NoteIncompleteMember(released); released.BeginRelease() {
 				if s.saveOnLastRelease(closed); !s.monitor.IsClosed() && !working.HasNewContent() && !working.IsSaving() {
 					s.checkpoints.DropCheckpoint(closed)
 				}
@@ -167,7 +167,6 @@ func (s *Saver) Release(id filesystem.HandleID) {
 			if s.monitor.IsClosed() {
 				return nil
 			}
-			s.flushes.NoteRefusedMember(released)
 			s.flushes.ReleaseEmptiedVersion(released)
 			released.RemoveWriter()
 			s.lifecycle.DetachHandle(released)

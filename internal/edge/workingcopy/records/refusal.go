@@ -91,15 +91,7 @@ func (f *Flushes) noteRefusedWrite(writer *opens.Handle, offset int64, length in
 		*refused = refusal{cause: cause, start: offset}
 	}
 	refused.start, refused.end = min(refused.start, offset), max(refused.end, offset+int64(length))
-	f.NoteRefusedMember(writer)
-}
-
-// NoteRefusedMember follows a refusal, and the release of writer, since the program may close other members in between.
-// While writer lacks a refused write, the save of its file set is incomplete.
-func (f *Flushes) NoteRefusedMember(writer *opens.Handle) {
-	if getRefusal(writer).cause != nil && writer.Node().Link() == nodes.LinkCurrent {
-		f.policy.NoteFailedMember(writer.Node().Key(), writer.UID())
-	}
+	f.NoteIncompleteMember(writer)
 }
 
 // NoteChangeAfterRefusal precedes a write of length bytes at offset, or a truncation to offset with a length of 0.
