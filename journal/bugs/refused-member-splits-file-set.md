@@ -6,6 +6,6 @@
 
 **Cause.** Only a member with an unsaved write could fail the save of its set.
 
-**Fix.** A refused write fails it too, at the refusal and again at the release of its handle. The cost is that the other members wait for a repetition.
+**Fix.** A refused write fails it too, at the refusal and again at the release of its handle. If that member is closed first, the failure applies once another member with unpublished writes follows within 0.3 s. A later close still splits the set. The cost is that the other members wait for a repetition.
 
-**Test.** `refused_member_splits_file_set`.
+**Test.** `refused_member_splits_file_set`, `TestRefusedMemberKeepsItsSetWholeInAnyOrderOfCloses`.
