@@ -19,7 +19,6 @@ type applier struct {
 	restrictions restrictor
 	collector    collector
 	folding      foldingMigration
-	activity     activityLog
 	commits      committer
 	transactions transactionTable
 }
@@ -38,7 +37,6 @@ func newApplier(machine Machine, store Store, command *api.ShardCommand) *applie
 	a.restrictions = restrictor{change: c, names: &a.names}
 	a.collector = collector{change: c, names: &a.names}
 	a.folding = foldingMigration{change: c, names: &a.names, leases: &a.leases, collector: &a.collector}
-	a.activity = activityLog{change: c, names: &a.names}
 	a.commits = committer{change: c, names: &a.names, leases: &a.leases, copies: &a.copies, directories: &a.directories, epochs: &a.epochs, restrictions: &a.restrictions, collector: &a.collector}
 	a.transactions = transactionTable{change: c, names: &a.names, leases: &a.leases, directories: &a.directories, collector: &a.collector, commits: &a.commits}
 	return a

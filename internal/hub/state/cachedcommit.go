@@ -67,7 +67,7 @@ func (w *cachedCommitRestorer) listCachedAbsences() (deletions []*api.Mutation) 
 		for _, member := range message.Members {
 			isKnown[member.Name] = true
 		}
-		for _, key := range w.listSetKeys(prefixName, w.newFileSet(message)) {
+		for _, key := range w.listSetKeys(prefixName, newFileSet(w.stems, message)) {
 			if head := w.getName(key).Head; !isKnown[key.Name] && namespace.HasContents(head.Inode) && head.ConflictId == "" && w.precedesRestore(getFirstPosition(head)) {
 				deletions = append(deletions, &api.Mutation{Key: key.Encode(), Fence: head.Fence, CachedCommitPosition: message.FeedPosition})
 			}

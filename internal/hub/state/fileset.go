@@ -34,13 +34,13 @@ func selectStemRule(mutations []*api.Mutation) namespace.StemRule {
 	return namespace.Format6Stems
 }
 
-func (v View) newFileSet(message *api.FileSet) *fileSet {
-	return &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}, stems: v.stems, ignoredNames: message.IgnoredNames}
+func newFileSet(stems namespace.StemRule, message *api.FileSet) *fileSet {
+	return &fileSet{FileSet: message, id: namespace.SetID{DirectoryID: message.DirectoryId, Stem: message.Stem}, stems: stems, ignoredNames: message.IgnoredNames}
 }
 
 // newStemSet returns the set of all files with the stem of key.
-func (v View) newStemSet(key namespace.Key) *fileSet {
-	return v.newFileSet(&api.FileSet{DirectoryId: key.DirectoryID, Stem: v.stems.NewSetID(key, false).Stem})
+func newStemSet(stems namespace.StemRule, key namespace.Key) *fileSet {
+	return newFileSet(stems, &api.FileSet{DirectoryId: key.DirectoryID, Stem: stems.NewSetID(key, false).Stem})
 }
 
 // includeDatabases stops ignoring each name whose journal is a member or has one of mutations. The office ignores what is
@@ -93,7 +93,7 @@ func (c *setChecker) loadFileSets(requested []*api.FileSet) {
 		}
 	}
 	for _, message := range requested {
-		set := c.newFileSet(message)
+		set := newFileSet(c.stems, message)
 		set.known, set.mutations = map[string]*api.FileSetMember{}, map[string][]*mutation{}
 		if c.group.revision >= 5 {
 			set.includeDatabases(c.group.mutations)
@@ -229,7 +229,7 @@ func (v View) listSetKeys(prefix string, set *fileSet) (keys []namespace.Key) {
 // ListLeasedMembers returns the names of a file set that have a lease of their own, or exist beneath a directory lease.
 func (v LeaseView) ListLeasedMembers(message *api.FileSet) []namespace.Key {
 	v.stems = namespace.PresentStems
-	set := v.newFileSet(message)
+	set := newFileSet(v.stems, message)
 	return slices.DeleteFunc(slices.Concat(v.listSetKeys(prefixLease, set), v.listSetKeys(prefixName, set)), func(key namespace.Key) bool {
 		_, isHeld := lease.Find(v, key)
 		return !isHeld

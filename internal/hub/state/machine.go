@@ -108,7 +108,8 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	}
 	(&spaceCounter{change: &a.change, tracker: tracker}).updateCounters()
 	a.result.IsMigrating = isMigrating(a.shard)
-	a.activity.logActivity()
+	activity := activityLog{change: &a.change, names: &a.names}
+	activity.logActivity()
 	a.names.publishChanges()
 	a.result.Position = a.shard.FeedPosition
 	a.putRecord(keyShard, a.shard)

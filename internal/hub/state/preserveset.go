@@ -56,11 +56,11 @@ func (p *preserver) preserveSet(m *mutation, unseen *api.Entry) bool {
 // findPreservedSet returns the set of key as the request describes it, or else the files with its stem.
 func (p *preserver) findPreservedSet(key namespace.Key) *fileSet {
 	for _, message := range p.group.requestedSets {
-		if set := p.newFileSet(message); p.stems.Contains(set.id, key) {
+		if set := newFileSet(p.stems, message); p.stems.Contains(set.id, key) {
 			return set
 		}
 	}
-	return p.newStemSet(key)
+	return newStemSet(p.stems, key)
 }
 
 // wasPartOfTree reports whether a set without a stem, whose names are keys, was only one of the directories of its document before the save of m.

@@ -55,7 +55,7 @@ func (v View) formatStemKey(key namespace.Key) string {
 
 func (v CopyView) isStemUnused(key namespace.Key) bool {
 	return !v.hasKey(v.formatStemKey(key)) &&
-		!slices.ContainsFunc(v.listSetKeys(prefixName, v.newStemSet(key)), func(other namespace.Key) bool { return v.getName(other).Head.Inode != nil })
+		!slices.ContainsFunc(v.listSetKeys(prefixName, newStemSet(v.stems, key)), func(other namespace.Key) bool { return v.getName(other).Head.Inode != nil })
 }
 
 // createDocumentCopy returns the ID of a new directory in this shard, so that this log entry can fill it. Its parent may
