@@ -93,7 +93,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all but load/")
     parser.add_argument("--binary", type=Path, help="the leasefs program; default: a build of this checkout")
     parser.add_argument("--control", action="store_true", help="leave out each trigger; every script must then pass")
-    parser.add_argument("--jobs", type=int, default=min(len(os.sched_getaffinity(0)) * 5 // 2, 32), help="a script uses about a third of a core")
+    parser.add_argument("--jobs", type=int, default=min(len(os.sched_getaffinity(0)) * 2, 32), help="a script uses about a third of a core")
     return parser.parse_args()
 
 

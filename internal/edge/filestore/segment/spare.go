@@ -72,24 +72,28 @@ func (l *spareList) removeAdopter(adopter *Segment) {
 	l.adopters = slices.DeleteFunc(l.adopters, func(listed *Segment) bool { return listed == adopter })
 }
 
-// truncateOldestAdopter blocks. It returns false unless there were more than maxCount adopters.
+// truncateOldestAdopter blocks. It returns false unless there were more than maxCount adopters. It skips those that are being
+// written, because its caller may hold the writeMutex of one.
 func (s *Store) truncateOldestAdopter(maxCount int) bool {
-	var oldest *Segment
 	s.spares.mutex.Lock()
+	index := -1
 	if len(s.spares.adopters) > maxCount {
-		oldest, s.spares.adopters = s.spares.adopters[0], s.spares.adopters[1:]
+		index = slices.IndexFunc(s.spares.adopters, func(adopter *Segment) bool { return adopter.writeMutex.TryLock() })
 	}
+	if index < 0 {
+		s.spares.mutex.Unlock()
+		return false
+	}
+	oldest := s.spares.adopters[index]
+	s.spares.adopters = slices.Delete(s.spares.adopters, index, index+1)
 	s.spares.mutex.Unlock()
-	if oldest != nil {
-		oldest.truncateTail()
-	}
-	return oldest != nil
+	defer oldest.writeMutex.Unlock()
+	oldest.truncateTail()
+	return true
 }
 
-// truncateTail frees the part of an adopted file that the segment has not written.
+// truncateTail frees the part of an adopted file that the segment has not written. It requires writeMutex.
 func (s *Segment) truncateTail() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	size := int64(s.getState().fileEnd * BlockSize) // 0 if the segment is deleted
 	if info, err := s.store.config.FS.Stat(s.store.getPath(s.id)); size == 0 || err != nil || info.Size() <= size {
 		return
