@@ -14,9 +14,11 @@ import subprocess
 import sys
 import tempfile
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from harness.admission import CORE_COUNT, Admission
 from harness.checks import EXIT_BUG, EXIT_CORRECT, EXIT_SETUP_FAILED
 
 SUITE_DIRECTORY = Path(__file__).resolve().parent
@@ -93,7 +95,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("patterns", nargs="*", help="parts of script names, such as access/ or rotated_file; default: all but load/")
     parser.add_argument("--binary", type=Path, help="the leasefs program; default: a build of this checkout")
     parser.add_argument("--control", action="store_true", help="leave out each trigger; every script must then pass")
-    parser.add_argument("--jobs", type=int, default=min(len(os.sched_getaffinity(0)) * 2, 32), help="a script uses about a third of a core")
+    parser.add_argument("--jobs", type=int, default=3 * CORE_COUNT, help="the most scripts at once; fewer run while the processors are busy")
     return parser.parse_args()
 
 
@@ -114,15 +116,18 @@ def main() -> int:
     os.environ["LEASEFS"] = str(binary.resolve())
     os.environ.setdefault("SMB_GUEST", str(PROJECT_DIRECTORY / ".tools" / "smb-guest"))
     os.environ["PATH"] += f"{os.pathsep}{PROJECT_DIRECTORY / '.tools' / 'bin'}"
+    admission = Admission()
 
     def report_script(name: str) -> str:
-        log_path, start = log_directory / f"{name.replace('/', '-')}.log", time.monotonic()
-        status = run_script(name, ["--control"] if options.control else [], log_path)
+        with admission.admit_script():
+            log_path, start = log_directory / f"{name.replace('/', '-')}.log", time.monotonic()
+            status = run_script(name, ["--control"] if options.control else [], log_path)
         verdict = get_verdict(status, name in expected_failures and not options.control)
         details = describe_failure(log_path) if verdict.startswith("FAIL") else []
         print("\n".join([f"{verdict:16} {name} ({time.monotonic() - start:.0f} s)", *details]) + "\n", end="", flush=True)
         return verdict
 
+    names.sort(key=lambda name: zlib.crc32(name.encode()))  # Scripts with similar names have similar loads.
     with ThreadPoolExecutor(options.jobs) as executor:
         verdicts = list(executor.map(report_script, names))
     failure_count = sum(verdict.startswith("FAIL") for verdict in verdicts)
