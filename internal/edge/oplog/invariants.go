@@ -2,7 +2,6 @@ package oplog
 
 import (
 	"leasefs/internal/core/invariants"
-	"leasefs/internal/core/namespace"
 )
 
 // maxCheckedRecords bounds the log in which checkAcyclic searches, because it may visit every dependency.
@@ -20,9 +19,8 @@ func checkCommitted(prefix *Group) {
 
 // checkDroppable precedes the removal of record by a rewrite.
 func (c checker) checkDroppable(record *Record) {
-	inode := record.Mutation.GetInode()
-	if invariants.Enabled && (!namespace.IsDirectory(inode) || len(c.log.ListRecordsIn(inode.GetFileId())) > 0) {
-		invariants.Failf("a rewrite drops the record of %q, which is not that of a directory without records", record.Key())
+	if invariants.Enabled && c.log.GetNewDirectory(record.Key().DirectoryID) == nil && c.log.GetNewDirectory(record.Mutation.GetInode().GetFileId()) == nil {
+		invariants.Failf("a rewrite drops the record of %q, which is neither that of an unsent directory nor in one", record.Key())
 	}
 }
 

@@ -9,7 +9,8 @@
 //   - The groups of one file set commit in the order in which they were sealed.
 //   - An unsealed group is the last one for each of its names, so merging groups makes no cycle.
 //   - A save leaves the log only when it commits, when a later save of the same edit session and user
-//     replaces it, when its content moves to another name, or when it is a deleted temporary or owner file.
+//     replaces it, when its content moves to another name, or when it is a deleted temporary or owner file,
+//     or a deleted file in a directory that the hub has never seen and that the save's user removes.
 //
 // Key layout, below replica.PrefixSave:
 //

@@ -12,7 +12,7 @@ import (
 )
 
 // Rewrite replaces the mutation of an unclaimed record, or drops the record if Mutation is nil.
-// Only the records of a directory that contains none may be dropped.
+// Only the records of an unsent directory, and those in it, may be dropped.
 type Rewrite struct {
 	Record             *Record
 	RemovedDirectoryID string
@@ -68,12 +68,14 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 }
 
 // rewriteReferences precedes rewrites. An origin or a displaced version in a directory that gets a new ID follows it.
-// An origin in a directory that is dropped is cleared.
+// An origin in a directory that is dropped gives way to the origin of the version that it names.
 func (l *Log) rewriteReferences(rewrites []Rewrite) (writes []replica.Record) {
-	newIDs, rewritten := map[string]string{}, map[*Record]*api.Mutation{}
+	newIDs, earlierOrigins, rewritten := map[string]string{}, map[string]*api.Origin{}, map[*Record]*api.Mutation{}
 	for _, rewrite := range rewrites {
 		if former := rewrite.Record.Mutation.GetInode(); namespace.IsDirectory(former) {
 			newIDs[former.GetFileId()] = rewrite.Mutation.GetInode().GetFileId()
+		} else if rewrite.Mutation == nil {
+			earlierOrigins[rewrite.Record.Mutation.GetVersionId()] = former.GetOrigin()
 		}
 		rewritten[rewrite.Record] = rewrite.Mutation
 	}
@@ -90,8 +92,9 @@ func (l *Log) rewriteReferences(rewrites []Rewrite) (writes []replica.Record) {
 		}
 		if originID != "" {
 			mutation.Inode.Origin.Key.DirectoryId = originID
-		} else if isOriginChanged {
-			mutation.Inode.Origin = nil
+		}
+		for isDropped := isOriginChanged && originID == ""; isDropped; _, isDropped = newIDs[mutation.Inode.Origin.GetKey().GetDirectoryId()] {
+			mutation.Inode.Origin = earlierOrigins[mutation.Inode.Origin.GetVersionId()]
 		}
 		if displacedID != "" {
 			mutation.Replaced.Displaced.Key.DirectoryId = displacedID

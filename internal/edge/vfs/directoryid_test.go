@@ -79,7 +79,7 @@ func TestOriginFollowsAnUnsentDirectory(t *testing.T) {
 			alice.rename("plan.dwg", "New folder/moved.dwg")
 			f.world.Sleep(5 * time.Second)
 			alice.rename("New folder/moved.dwg", "final.dwg")
-			expected := namespace.NewKey(alice.stat("New folder").Inode.GetFileId(), "moved.dwg")
+			expected := namespace.NewKey(namespace.RootID, "plan.dwg")
 			if isRemoved {
 				require.NoError(t, alice.tryRemoveDirectory("New folder"))
 			} else {

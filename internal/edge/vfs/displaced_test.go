@@ -178,11 +178,7 @@ func TestUnsentDirectoryKeepsTheVersionsUnderItsPath(t *testing.T) {
 					create(editor, "stale!")
 					f.leeds.IsCut = false
 					f.world.Sleep(40 * time.Second)
-					var expectedListed []string
-					if isRepeated && style == "rename" { // the editor knew that version under another path and ID
-						expectedListed = []string{"discarded"}
-					}
-					f.requireSiteFiles([]string{"stale!", "theirs"}, expectedListed)
+					f.requireSiteFiles([]string{"stale!", "theirs"}, nil)
 				})
 			})
 		}

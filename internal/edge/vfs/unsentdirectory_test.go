@@ -98,29 +98,27 @@ func (f *testCluster) readHistory(directoryID, name string) (texts []string) {
 
 func TestSavesInARemovedDirectoryOfAnOutageReachTheHistory(t *testing.T) {
 	t.Parallel()
-	for _, removerUID := range []uint32{1, 3} {
-		runCluster(t, func(f *testCluster) {
-			author, remover := f.startOutage(), f.leeds.as(removerUID)
-			author.mkdir("jobs/new")
-			for _, text := range []string{"first", "again"} {
-				author.mkdir("jobs/new/tender")
-				author.write("jobs/new/tender/deck.dwg", text)
-				f.world.Sleep(time.Minute)
-				remover.revise("jobs/new/tender/deck.dwg", "#####")
-				remover.unlink("jobs/new/tender/deck.dwg")
-				remover.removeEmptyDirectory("jobs/new/tender")
-			}
-			author.rename("jobs/new", "jobs/site")
-			key := namespace.NewKey(author.stat("jobs/site").Inode.GetFileId(), "tender")
-			f.leeds.restart()
-			f.healAndCommit()
-			for generation, text := range []string{"first", "again"} {
-				require.Equal(t, []string{"#####", text}, f.readHistory(namespace.DeriveDirectoryID(key, uint64(generation)), "deck.dwg"))
-			}
-			_, err := f.perth.as(2).lookup("jobs/site/tender")
-			require.ErrorIs(t, err, filesystem.ErrNotFound)
-		})
-	}
+	runCluster(t, func(f *testCluster) {
+		author, remover := f.startOutage(), f.leeds.as(3)
+		author.mkdir("jobs/new")
+		for _, text := range []string{"first", "again"} {
+			author.mkdir("jobs/new/tender")
+			author.write("jobs/new/tender/deck.dwg", text)
+			f.world.Sleep(time.Minute)
+			remover.revise("jobs/new/tender/deck.dwg", "#####")
+			remover.unlink("jobs/new/tender/deck.dwg")
+			remover.removeEmptyDirectory("jobs/new/tender")
+		}
+		author.rename("jobs/new", "jobs/site")
+		key := namespace.NewKey(author.stat("jobs/site").Inode.GetFileId(), "tender")
+		f.leeds.restart()
+		f.healAndCommit()
+		for generation, text := range []string{"first", "again"} {
+			require.Equal(t, []string{"#####", text}, f.readHistory(namespace.DeriveDirectoryID(key, uint64(generation)), "deck.dwg"))
+		}
+		_, err := f.perth.as(2).lookup("jobs/site/tender")
+		require.ErrorIs(t, err, filesystem.ErrNotFound)
+	})
 }
 
 func TestMoveOfAnUnsentDirectoryThatExceedsOneBatchWaitsForTheLink(t *testing.T) {
@@ -139,5 +137,21 @@ func TestMoveOfAnUnsentDirectoryThatExceedsOneBatchWaitsForTheLink(t *testing.T)
 		f.waitUntilConverged()
 		author.rename("new", "survey")
 		require.Equal(t, "photo", author.read("survey/photos/0"))
+	})
+}
+
+func TestDirectoryOfAnOutageTakesTheNameOfARemovedOne(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		author := f.startOutage()
+		for _, directory := range []string{"out", "out.new"} {
+			author.mkdir(directory)
+			author.write(directory+"/part", directory)
+		}
+		author.unlink("out/part")
+		author.removeEmptyDirectory("out")
+		author.rename("out.new", "out")
+		f.healAndCommit()
+		f.requireTree(map[string]string{"plan.dwg": "base", "out/part": "out.new"})
 	})
 }

@@ -34,8 +34,8 @@ import (
 )
 
 // A directory that was made during an outage exists only in this office's log, so it is moved by rewriting that log.
-// Its ID derives from its name, and a move gives it and its subdirectories new ones. Its removal is logged like any other, so
-// that the saves in it reach the history. Only a directory without records leaves the log uncommitted.
+// Its ID derives from its name, and a move gives it and its subdirectories new ones. Its removal drops its records, so that it cannot
+// merge with another office's directory of that name. If the hub must keep a version in it, the removal is logged instead.
 
 // Rewriter moves and removes the directories that the hub has not been told of.
 type Rewriter struct {
@@ -124,8 +124,8 @@ func (r *Remover) removeUnsentDirectory(op *call.Operation, name *call.Name) err
 	if err != nil {
 		return err
 	}
-	if len(inside) == 0 {
-		return r.rewriter.dropDirectory(name)
+	if !needsLoggedRemoval(inside, op.UID) {
+		return r.rewriter.dropDirectory(name, inside)
 	}
 	err = r.finishRemoval(op, name, directoryID, r.saver.BeginNameChange(op, name))
 	if r.tree.GetView(name.Key).Inode.GetFileId() != directoryID {
@@ -163,11 +163,33 @@ func isListedRecoveryCopy(record *oplog.Record) bool {
 	return record.Mutation.GetMode() == api.Mutation_RECOVERY && record.Mutation.GetCompanion()
 }
 
-// dropDirectory blocks. It takes the unsent directory at name, which contains no record, out of the log.
-func (r *Rewriter) dropDirectory(name *call.Name) error {
+// needsLoggedRemoval reports whether the records inside a directory, which are in order for each name, have more than removerUID may
+// discard: another user's change or contents, a conflict copy, a version that a later file has replaced without proof, or a logged removal.
+func needsLoggedRemoval(inside []*oplog.Record, removerUID uint32) bool {
+	hasUnprovenChange := map[namespace.Key]bool{}
+	for _, record := range inside {
+		mutation := record.Mutation
+		if isListedRecoveryCopy(record) {
+			if mutation.GetReplaced().GetDisplaced() == nil { // otherwise the version is still stored; see ListConsumingWrites
+				return true
+			}
+			continue
+		}
+		hasUnprovenChange[record.Key()] = hasUnprovenChange[record.Key()] || mutation.GetReplaced().GetVersionId() != ""
+		author := cmp.Or(mutation.GetInode().GetAuthor(), mutation.GetUser())
+		if mutation.GetUser().GetUid() != removerUID || record.Draft != nil && author.GetUid() != removerUID ||
+			record.RemovedDirectoryID != "" || hasUnprovenChange[record.Key()] && !record.IsDeletion() {
+			return true
+		}
+	}
+	return false
+}
+
+// dropDirectory blocks. It takes the unsent directory at name, and the records inside, out of the log.
+func (r *Rewriter) dropDirectory(name *call.Name, inside []*oplog.Record) error {
 	directoryID := r.tree.GetView(name.Key).Inode.GetFileId()
 	var rewrites []oplog.Rewrite
-	for _, record := range r.listDirectoryRecords(name.Key) {
+	for _, record := range slices.Concat(inside, r.listDirectoryRecords(name.Key)) {
 		rewrites = append(rewrites, oplog.Rewrite{Record: record})
 	}
 	if removed := r.nodes.GetDirectoryByID(directoryID); removed != nil {
