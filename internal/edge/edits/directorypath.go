@@ -3,7 +3,9 @@ package edits
 import (
 	"path"
 	"slices"
+	"strings"
 
+	"leasefs/internal/core/namespace"
 	"leasefs/internal/edge/hubsession"
 )
 
@@ -14,11 +16,29 @@ func (t *Table) GetDirectoryPath(edited *Session, isDeletion bool) string {
 	if t.log.GetNewDirectory(directoryID) != nil {
 		return "" // no other office has seen a file in it
 	}
-	if directory := t.nodes.GetDirectoryByID(directoryID); isDeletion && directory != nil {
-		return directory.JoinPath("")
-	}
 	prefix, _ := path.Split(edited.base.Path)
+	if directory := t.nodes.GetDirectoryByID(directoryID); isDeletion && directory != nil {
+		prefix = directory.JoinPath("")
+	}
+	// A working directory keeps its former path until the next lookup. A move that the office knew of before the outage contests nothing.
+	if t.isFormerPath(prefix, directoryID) &&
+		!slices.ContainsFunc(t.hub.Shards(), func(shard *hubsession.Shard) bool { return edited.start.beginTime < shard.RevivalTime() }) {
+		return ""
+	}
 	return prefix
+}
+
+// isFormerPath reports whether the office knows that prefix does not lead to directoryID.
+func (t *Table) isFormerPath(prefix, directoryID string) bool {
+	foundID := namespace.RootID
+	for name := range strings.FieldsFuncSeq(prefix, func(character rune) bool { return character == '/' }) {
+		view := t.tree.GetView(namespace.NewKey(foundID, name))
+		if !namespace.IsDirectory(view.Inode) {
+			return view.Entry != nil
+		}
+		foundID = view.Inode.GetFileId()
+	}
+	return foundID != directoryID
 }
 
 // MayHaveLeftPath reports whether another office may have moved a directory above edited, as it can while the leases are expired.

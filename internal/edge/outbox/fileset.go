@@ -61,7 +61,7 @@ func (c *Committer) prepareFileSets(group *oplog.Group, mutations []*api.Mutatio
 	}
 	sets := c.describeFileSets(group)
 	for _, set := range sets {
-		set.IsDirectoryMoved = set.GetStem() != "" && isMoved[set.GetDirectoryId()]
+		set.IsDirectoryMoved = set.GetStem() != "" && isMoved[set.GetDirectoryId()] && !c.preparer.isSingleFile(set, group)
 	}
 	return sets, nil
 }

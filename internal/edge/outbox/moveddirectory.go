@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,7 +33,11 @@ func (p *Preparer) contestMovedDirectories(group *oplog.Group, mutations []*api.
 			return nil, err
 		}
 	}
-	MarkContestedDeletions(group.Records, mutations, isMoved, p.config.Patterns)
+	isBeneathMove, err := p.addNewSubdirectories(group, isMoved)
+	if err != nil {
+		return nil, err
+	}
+	MarkContestedDeletions(group.Records, mutations, isBeneathMove, p.config.Patterns)
 	for _, record := range group.Records {
 		switch id, isMember := record.SetID(); {
 		case !isMember || !isMoved[id.DirectoryID] || isLockFile(record.Key(), p.config.Patterns):
@@ -88,16 +93,66 @@ func (p *Preparer) isMovedByOtherOffice(directoryID, formerPath string) (bool, e
 	if err != nil || !HasOtherPath(response, formerPath) {
 		return false, err
 	}
-	suffix, formerPath := "", namespace.FoldName(formerPath)
-	for _, link := range slices.Backward(response.GetLookup().GetPath()) {
-		for _, ownPath := range replica.Load[api.MovedDirectory](p.primaryTerm, observed.PrefixMovedDirectory+directoryID).GetFormerPaths() {
-			if namespace.FoldName(string(ownPath))+suffix == formerPath {
-				return false, nil
+	return !p.followsOwnMoves(directoryID, formerPath, response.GetLookup()), nil
+}
+
+// followsOwnMoves reports whether this office's moves of a directory and its ancestors lead from formerPath to the path in lookup.
+func (p *Preparer) followsOwnMoves(directoryID, formerPath string, lookup *api.LookupResponse) bool {
+	links, presentPath, reachedPaths := lookup.GetPath(), "", []string{namespace.FoldName(formerPath)}
+	for index, link := range links {
+		presentPath += link.GetName() + "/"
+		linkedID := directoryID
+		if index+1 < len(links) {
+			linkedID = links[index+1].GetDirectoryId()
+		}
+		destination := observed.FormatMoveDestination(namespace.DecodeKey(link))
+		if !slices.ContainsFunc(replica.Load[api.MovedDirectory](p.primaryTerm, observed.PrefixMoveDestinations+linkedID).GetFormerPaths(),
+			func(ownDestination []byte) bool { return string(ownDestination) == destination }) {
+			continue
+		}
+		for _, ownPath := range replica.Load[api.MovedDirectory](p.primaryTerm, observed.PrefixMovedDirectory+linkedID).GetFormerPaths() {
+			for _, reachedPath := range reachedPaths {
+				if suffix, isBeneath := strings.CutPrefix(reachedPath, namespace.FoldName(string(ownPath))); isBeneath && !slices.Contains(reachedPaths, presentPath+suffix) {
+					reachedPaths = append(reachedPaths, presentPath+suffix)
+				}
 			}
 		}
-		directoryID, suffix = link.GetDirectoryId(), link.GetName()+"/"+suffix
 	}
-	return true, nil
+	return slices.Contains(reachedPaths, presentPath)
+}
+
+// addNewSubdirectories may block. It returns isMoved with the directories of the outage that lie beneath a moved one and receive a file from one.
+func (p *Preparer) addNewSubdirectories(group *oplog.Group, isMoved map[string]bool) (map[string]bool, error) {
+	isBeneathMove := maps.Clone(isMoved)
+	for _, record := range group.Records {
+		directoryID := record.Key().DirectoryID
+		if _, isChecked := isBeneathMove[directoryID]; isChecked || record.Mutation.GetDirectoryPath() != "" ||
+			!isMoved[record.Mutation.GetInode().GetOrigin().GetKey().GetDirectoryId()] {
+			continue
+		}
+		response, err := p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(directoryID), NewPathRequest(directoryID), hubcall.CallTimeout)
+		if err != nil {
+			return nil, err
+		}
+		isBeneathMove[directoryID] = slices.ContainsFunc(response.GetLookup().GetPath(), func(link *api.Key) bool { return isMoved[link.GetDirectoryId()] })
+	}
+	return isBeneathMove, nil
+}
+
+// isSingleFile reports whether set is known to have one file, apart from the names that group creates and deletes.
+func (p *Preparer) isSingleFile(set *api.FileSet, group *oplog.Group) bool {
+	isPersistent, hasBase := map[string]bool{}, map[string]bool{}
+	for _, member := range set.GetMembers() {
+		isPersistent[member.GetName()], hasBase[member.GetName()] = member.GetVersionId() != "", member.GetVersionId() != ""
+	}
+	isVisited := map[string]bool{}
+	for _, record := range group.ListSetRecords(namespace.SetID{DirectoryID: set.GetDirectoryId(), Stem: set.GetStem()}) {
+		name := record.Key().Name
+		hasBase[name] = hasBase[name] || !isVisited[name] && record.Mutation.GetBaseVersionId() != ""
+		isVisited[name], isPersistent[name] = true, hasBase[name] || !record.IsDeletion()
+	}
+	maps.DeleteFunc(isPersistent, func(_ string, isKept bool) bool { return !isKept })
+	return len(isPersistent) < 2 && !set.GetIsSparse() && p.catalog.IsListed(set.GetDirectoryId())
 }
 
 // removesFile reports whether the mutation at index is the last of its name, and takes a file from before the group out of directories.
@@ -106,11 +161,16 @@ func removesFile(mutations []*api.Mutation, index int, directories map[string]bo
 	if removal.GetInode() != nil || removal.GetCompanion() || len(listLaterMutations(mutations, index)) > 0 {
 		return false
 	}
+	isRenamedVersion := map[string]bool{}
 	for position, placement := range mutations {
-		if origin := placement.GetInode().GetOrigin(); origin != nil && namespace.DecodeKey(origin.GetKey()) == key &&
-			directories[placement.GetKey().GetDirectoryId()] && !slices.ContainsFunc(listLaterMutations(mutations, position), isDeletion) {
+		origin := placement.GetInode().GetOrigin()
+		if origin == nil || namespace.DecodeKey(origin.GetKey()) != key && !isRenamedVersion[origin.GetVersionId()] {
+			continue
+		}
+		if directories[placement.GetKey().GetDirectoryId()] && !slices.ContainsFunc(listLaterMutations(mutations, position), isDeletion) {
 			return false
 		}
+		isRenamedVersion[placement.GetVersionId()] = true
 	}
 	first := slices.IndexFunc(mutations, func(other *api.Mutation) bool { return namespace.DecodeKey(other.GetKey()) == key })
 	return mutations[first].GetBaseVersionId() != ""

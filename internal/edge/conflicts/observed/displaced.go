@@ -32,6 +32,12 @@ const (
 // PrefixMovedDirectory has an api.MovedDirectory for each directory ID.
 const PrefixMovedDirectory = replica.PrefixUser + "moved/"
 
+// PrefixMoveDestinations has an api.MovedDirectory for each directory ID, with the FormatMoveDestination of each of this office's moves.
+const PrefixMoveDestinations = replica.PrefixUser + "move-destinations/"
+
+// FormatMoveDestination returns the stored form of the name that a move has given to a directory.
+func FormatMoveDestination(key namespace.Key) string { return key.DirectoryID + "/" + key.Name }
+
 // FormatDeletedPathKey returns the key of the record of the version that was deleted at path.
 func FormatDeletedPathKey(path string) string { return PrefixDeletedPath + namespace.FoldName(path) }
 
@@ -101,11 +107,16 @@ func (s *Store) ListConsumingWrites(key namespace.Key, stored replica.Record) []
 	return []replica.Record{replica.NewDeletion(stored.Key)}
 }
 
-// RecordDirectoryMove precedes the move of a directory from path, which ends with a slash.
-func (s *Store) RecordDirectoryMove(directoryID, path string) {
-	key := PrefixMovedDirectory + directoryID
+// RecordDirectoryMove precedes the move of a directory from path, which ends with a slash, to destination.
+func (s *Store) RecordDirectoryMove(directoryID, path string, destination namespace.Key) {
+	s.primaryTerm.Apply(s.newPathRecord(PrefixMovedDirectory+directoryID, path),
+		s.newPathRecord(PrefixMoveDestinations+directoryID, FormatMoveDestination(destination)))
+}
+
+// newPathRecord returns the api.MovedDirectory at key with path as its first element.
+func (s *Store) newPathRecord(key, path string) replica.Record {
 	former := replica.Load[api.MovedDirectory](s.primaryTerm, key).GetFormerPaths()
-	s.primaryTerm.Apply(replica.NewRecord(key, &api.MovedDirectory{
+	return replica.NewRecord(key, &api.MovedDirectory{
 		FormerPaths: slices.Insert(former[:min(len(former), maxFormerPaths)], 0, []byte(path)), ServiceHour: s.GetServiceHours(),
-	}))
+	})
 }

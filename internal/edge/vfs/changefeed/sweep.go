@@ -79,6 +79,7 @@ func (r *Receiver) SweepObservedVersions() {
 	r.observed.SetLacksDeletedPaths(false) // a pair that re-forms adopts records
 	r.requestDeletedPathSweep()
 	r.sweepDirectoryRecords(observed.PrefixMovedDirectory, observed.DeletedPathRetentionHours)
+	r.sweepDirectoryRecords(observed.PrefixMoveDestinations, observed.DeletedPathRetentionHours)
 	r.sweepDirectoryRecords(observed.PrefixRecordedPaths, observed.ObservationRetentionHours)
 	hours := r.observed.GetServiceHours()
 	if hours <= observed.ObservationRetentionHours {

@@ -97,7 +97,7 @@ func (m *Mover) MoveDirectory(op *call.Operation, source, destination *call.Name
 	if err := m.tree.CheckRename(source, destination, noReplace); err != nil {
 		return err
 	}
-	m.observed.RecordDirectoryMove(directoryID, source.Directory.JoinPath(source.Key.Name+"/"))
+	m.observed.RecordDirectoryMove(directoryID, source.Directory.JoinPath(source.Key.Name+"/"), destination.Key)
 	request := &api.MoveDirectoryRequest{
 		OperationId: m.monitor.GenerateID(), Source: source.EncodeLease(), Destination: destination.EncodeLease(),
 		DestinationSpelling: destination.Spelling, DirectoryId: directoryID, User: op.User,
