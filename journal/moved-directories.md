@@ -21,3 +21,5 @@ These were compared by reading the code, and only the chosen one was built.
 and a scenario with a second handle still replaced the other office's file.
 
 **Cost.** The path's bytes in each record of the log. A discarded deletion is not listed, like any other contested one. `plan.dwg` beside `plan.pdf` is a set, so its save becomes a copy instead of following the directory.
+
+The first version [took several harmless cases for foreign moves](bugs/moved-directory-contests-wrong-changes.md).
