@@ -4,7 +4,7 @@
 The same missing notion let the last member [leave its branch](bugs/last-member-leaves-branch.md), and let the members before a failed one [become the heads](bugs/failed-save-leaves-mixed-set.md).
 
 **Decision.** The filer keeps one record for each user's save of a document. The save lasts until that user has saved no member for 10 s of idle time, which excludes pauses of the process and locked directories.
-The commit, the branch and a failure all consult that record. A new primary rebuilds it from the log.
+The commit and the branch consult that record. A new primary rebuilds it from the log.
 
 | Option | Result |
 |---|---|
@@ -13,7 +13,8 @@ The commit, the branch and a failure all consult that record. A new primary rebu
 | 10 s, with the upload at once | Chosen. |
 | Commit a save on a branch at once, since no reader waits for it | Rejected. The branch ends with its last commit, so the rest of a paused save would replace the original. |
 | Send a failed save to a copy at once | Rejected. Its repetition would follow the branch, and never take effect. |
-| Let `wait-committed` pass over a failed save whose members are open | Tried. It reported success with an acknowledged 4 MiB still in the office, so it now sends that save to the copy. |
+| Let a failed save wait for its repetition, and then send it to a copy | Built in bbafa3db, and undone. It [diverted other changes too](bugs/failed-save-diverts-later-changes.md). |
+| Let `wait-committed` pass over a failed save whose members are open | Tried. It reported success with an acknowledged 4 MiB still in the office. |
 
 The first version also counted a viewer's named stream as a step, which kept its leases for 10 s.
 
@@ -29,3 +30,13 @@ The first row is also the time in which an outage keeps a save in its office. So
 That save takes effect when the link returns, unless another office has edited the set after the term. A lone file with a member's suffix, such as a `.dbf` or `.map`, has the same delay.
 
 **What remains.** A pause of over 10 s, a pause of over 0.3 s while all members are closed and another office asks, and a program that stops between two members all look like a finished edit. `long_pause_splits_save_of_set` shows the first.
+
+## Effects of the delay
+
+An independent test found three, which are open. Each script is an expected failure.
+
+| Script | Effect |
+|---|---|
+| `revert_undoes_save_before_since` | `revert --since` and `restore --at` compare commit times, so they count a save as up to 10 s later than it was, or 20 s in a series. |
+| `waiting_set_delays_chmod` | A restriction of the set waits with its save. |
+| `renamed_directory_lacks_set` | The rename of the set's directory does not end the wait, so another office sees that directory without the set. |

@@ -9,7 +9,7 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 |---|---|
 | A database with a journal, or that journal | Only the write fails. |
 | Only appends with `O_APPEND`, also to a new file, outside a file set | Only the write fails. The earlier appends stay. |
-| No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. The other members of its set wait. |
+| No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. |
 | No change, after its user has emptied the file | It has half a save. |
 | Half a save, under a quota | The save fails. A truncation to the saved size and an `fsync` end the failure. |
 | Half a save, under a block | The name returns to its last version at once, and the handle keeps failing. |

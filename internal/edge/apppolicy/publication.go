@@ -92,7 +92,7 @@ func (p *Policy) IsAwaitingApplication(record *oplog.Record) bool {
 			(open.State().IsTemporary() || slices.ContainsFunc(append(slices.Clone(open.Replacements()), open.Key()), isBeingWritten))
 	}
 	own := p.edits.GetSession(record.Key())
-	return p.AwaitsRepeatedSave(record) || isUnfinished(own) && !p.IsRemovalFinal(own, p.log.GetLast(own.Key())) ||
+	return isUnfinished(own) && !p.IsRemovalFinal(own, p.log.GetLast(own.Key())) ||
 		record.IsTemporary && p.edits.FindSession(editsession.WithReplacement(record.Key()), isUnfinished) != nil
 }
 

@@ -42,16 +42,13 @@ type setSaves struct {
 	sets    *filesets.Index
 	config  *host.Config
 	bySaver *simplelru.LRU[setSaver, *setSave]
-	// failures has the saves of bySaver that are known to be incomplete.
-	failures map[setSaver]*memberFailure
 	// hastenTimes has, by UID, the time up to which saves do not wait for a further member.
 	hastenTimes map[uint32]time.Duration
 }
 
 func newSetSaves(config *host.Config, hints *idletime.Tracker, monitor *monitor.Monitor, sets *filesets.Index) *setSaves {
-	saves := &setSaves{sets: sets, config: config, failures: map[setSaver]*memberFailure{}, hastenTimes: map[uint32]time.Duration{}}
-	saves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(saver setSaver, evicted *setSave) { // fails only for a size below 1
-		delete(saves.failures, saver)
+	saves := &setSaves{sets: sets, config: config, hastenTimes: map[uint32]time.Duration{}}
+	saves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(_ setSaver, evicted *setSave) { // fails only for a size below 1
 		hints.Stop(&evicted.timer, monitor.Now())
 	})
 	return saves
@@ -119,11 +116,6 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 	}
 	if record.Draft.GetSize() > 0 { // a member that is emptied or deleted has its contents still to come
 		save.members[key] = true
-	}
-	if failure := p.setSaves.failures[saver]; failure.isEndedBy(record, now) {
-		delete(p.setSaves.failures, saver)
-	} else if failure != nil {
-		failure.awaitsStep = false
 	}
 	p.hints.Stop(&save.timer, now)
 	save.timer = idletime.Timer{Purpose: idletime.ForSetSave, DirectoryID: key.DirectoryID, Name: key.Name, UID: saver.uid}

@@ -158,7 +158,6 @@ func (s *Scheduler) EstimateUploadWindow(hubTime time.Duration) uint64 {
 // StartCommit implements committer.Office.
 func (s *Scheduler) StartCommit(groups []*oplog.Group) {
 	for _, group := range groups {
-		s.policy.DivertFailedSetSaves(group)
 		for _, record := range group.Records {
 			if session := s.edits.GetSession(record.Key()); session != nil && session.State().IsTemporary() && !record.IsDeletion() {
 				s.lifecycle.NotifySession(session, editsession.Publish, 0) // it has lasted, and gets a lease like any other name

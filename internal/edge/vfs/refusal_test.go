@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,46 +50,6 @@ func TestQuotaFailsAnIncrementalSaveOverSMB(t *testing.T) {
 		require.Equal(t, saved, bob.read("job/plan.dwg"))
 		require.ElementsMatch(t, []string{saved, saved + "a"}, slices.Collect(maps.Values(bob.readTree("job/"))))
 	})
-}
-
-func TestRefusedMemberKeepsItsSetWholeInAnyOrderOfCloses(t *testing.T) {
-	t.Parallel()
-	for name, testCase := range map[string]struct{ hasEarlierWrite, isClosedFirst bool }{
-		"first write, last close": {}, "first write, first close": {isClosedFirst: true},
-		"later write, last close": {hasEarlierWrite: true}, "later write, first close": {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(f *testCluster) {
-				alice, bob, _ := f.startWithQuota()
-				alice.write("job/roads.shp", "old")
-				alice.write("job/roads.dbf", "old")
-				f.waitUntilConverged()
-				f.world.Sleep(time.Minute)
-				written, _ := alice.edit("job/roads.shp")
-				refused, _ := alice.edit("job/roads.dbf")
-				if alice.writeUnsaved(written, "new", 0); testCase.hasEarlierWrite {
-					alice.writeUnsaved(refused, "n", 0)
-				}
-				require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 3), filesystem.ErrQuotaExceeded)
-				if !testCase.isClosedFirst {
-					alice.close(written)
-				}
-				if require.ErrorIs(t, alice.tryClose(refused), filesystem.ErrQuotaExceeded); testCase.isClosedFirst {
-					alice.close(written)
-				}
-				f.world.Sleep(10 * time.Minute)
-				f.waitUntilConverged()
-				require.Equal(t, []string{"old", "old"}, []string{bob.read("job/roads.shp"), bob.read("job/roads.dbf")})
-				var contents []string
-				require.NoError(t, bob.getClient().WalkTree("job/", func(path string, isDirectory bool) {
-					if !isDirectory {
-						contents = append(contents, bob.read(path))
-					}
-				}))
-				require.Contains(t, contents, "new")
-			})
-		})
-	}
 }
 
 func TestRefusedRefillKeepsThePreviousVersion(t *testing.T) {

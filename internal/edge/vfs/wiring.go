@@ -180,7 +180,6 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	policy.RecoverSetSaves()
 	flushes.PublishFlushRecords()
 	editDriver.RecoverSessions()
-	flushes.NoteInterruptedSets()
 	fileLocks.ReturnInheritedLockLeases()
 
 	timerRouter.StartTimers()

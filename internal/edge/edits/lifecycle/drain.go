@@ -75,7 +75,7 @@ func (d *Driver) DrainStalledRemovals(keys []namespace.Key) {
 // IsCommitDeferred reports whether record is a step of a save that other offices must not see by itself.
 func (d *Driver) IsCommitDeferred(record *oplog.Record) bool {
 	key := record.Key()
-	if d.HasSharedWriter(record) || d.policy.AwaitsRepeatedSave(record) {
+	if d.HasSharedWriter(record) {
 		return true
 	}
 	if d.log.GetLast(key) != record {
