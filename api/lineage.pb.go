@@ -129,7 +129,7 @@ type VersionLimits struct {
 	// And all of one of these: the directories above the version, as they were when it was committed and when it was replaced.
 	StartDirectories []*Inode `protobuf:"bytes,3,rep,name=start_directories,json=startDirectories,proto3" json:"start_directories,omitempty"`
 	EndDirectories   []*Inode `protobuf:"bytes,4,rep,name=end_directories,json=endDirectories,proto3" json:"end_directories,omitempty"`
-	// The names that the document and those directories have now. An office adds its uncommitted changes of them.
+	// The names that the document and those directories have now, whose uncommitted changes an office adds. An empty name marks a former ancestor.
 	PresentKeys []*Key `protobuf:"bytes,5,rep,name=present_keys,json=presentKeys,proto3" json:"present_keys,omitempty"`
 	// Of an unresolved visible copy: those of directories that are above its original, and not above the copy.
 	OriginalDirectories []*Inode `protobuf:"bytes,6,rep,name=original_directories,json=originalDirectories,proto3" json:"original_directories,omitempty"`

@@ -78,6 +78,13 @@ func (s *Store) HasActiveOffice() bool {
 	return activityTime != nil && time.Since(*activityTime) < activityReportTerm
 }
 
+// ListShares returns the firm's shares.
+func (s *Store) ListShares(ctx context.Context) ([]*api.Share, error) {
+	request := &api.InspectRequest{Body: &api.InspectRequest_SettingsUnlessRevision{}}
+	response, err := s.call(ctx, &api.HubRequest{Body: &api.HubRequest_Inspect{Inspect: request}})
+	return response.GetInspect().GetSettings().GetShares(), err
+}
+
 // Lookup returns the head of a name.
 func (s *Store) Lookup(ctx context.Context, key namespace.Key) (*api.Entry, error) {
 	response, err := s.call(ctx, &api.HubRequest{Body: &api.HubRequest_Lookup{Lookup: &api.LookupRequest{Key: key.Encode()}}})

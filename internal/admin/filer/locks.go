@@ -33,10 +33,11 @@ func (c *Client) ListLocks(request admin.LocksRequest) (admin.LocksResponse, err
 	locks, page := share.ReadPage(c.view, target.Path, request.PageRequest, func(filter *api.ListFilter, hubLimit uint32) ([]*api.Lock, share.HubPage, error) {
 		list, err := c.view.ReadLocks(&api.ListLocksRequest{IncludeIdle: request.IncludeIdle, OmitAbsent: true, Limit: hubLimit, Filter: filter})
 		return list.GetLocks(), list, err
-	}, (*api.Lock).GetPath, func(lock *api.Lock) bool { return c.view.CanSee(lock.GetPath()) })
+	}, (*api.Lock).GetPath, func(lock *api.Lock) bool { return c.view.CanDiscover(target.Path, lock.GetPath()) })
 	filter := namespace.NewFilter(target.Path, request.Filter)
 	sessions := slices.DeleteFunc(c.view.ListSessions(), func(session admin.Lock) bool {
-		return share.FormatLockCursor(session) <= request.After || !filter.Matches(session.Path, session.Holder.Name, session.Holder.Office) || !c.view.CanSee(session.Path)
+		return share.FormatLockCursor(session) <= request.After || !filter.Matches(session.Path, session.Holder.Name, session.Holder.Office) ||
+			!c.view.CanDiscover(target.Path, session.Path)
 	})
 	response := admin.LocksResponse{Page: page}
 	merged := share.MergeLocks(locks, sessions)
@@ -78,7 +79,10 @@ func (c *Client) EndSession(sharePath string, latestOpenTime time.Time) (admin.L
 		return admin.Lock{}, err
 	}
 	target, err := c.view.Locate(sharePath)
-	if err != nil {
+	absence := filesystem.ErrNotFound
+	if errors.Is(err, filesystem.ErrPermission) { // a file stays open when its share excludes the office
+		target, absence = &share.Location{Path: share.CleanPath(sharePath)}, err
+	} else if err != nil {
 		return admin.Lock{}, err
 	}
 	status, index := c.view.FileSystem.GetStatus(), -1
@@ -91,7 +95,7 @@ func (c *Client) EndSession(sharePath string, latestOpenTime time.Time) (admin.L
 	}
 	if index < 0 {
 		if target.Attributes == nil {
-			return admin.Lock{}, target.WrapError(fmt.Errorf("%w, and %w", filesystem.ErrNotFound, ErrNoSession))
+			return admin.Lock{}, target.WrapError(fmt.Errorf("%w, and %w", absence, ErrNoSession))
 		}
 		return admin.Lock{}, target.WrapError(ErrNoSession)
 	}

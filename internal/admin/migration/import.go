@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -42,10 +43,11 @@ type ImportOptions struct {
 type importer struct {
 	ImportOptions
 	*pool
-	store    *central.Store
-	pacer    *pacer
-	progress *Progress
-	readers  chan struct{} // bounds the memory of the packs being built
+	store      *central.Store
+	pacer      *pacer
+	progress   *Progress
+	readers    chan struct{} // bounds the memory of the packs being built
+	listShares func() ([]*api.Share, error)
 }
 
 // item is one name of the source.
@@ -77,7 +79,8 @@ func Import(ctx context.Context, store *central.Store, options ImportOptions, pr
 	}
 	options.Source = source
 	tasks := newPool(ctx)
-	run := &importer{options, tasks, store, newPacer(store, tasks, options.BusyRate), progress, make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
+	listShares := sync.OnceValues(func() ([]*api.Share, error) { return store.ListShares(ctx) })
+	run := &importer{options, tasks, store, newPacer(store, tasks, options.BusyRate), progress, make(chan struct{}, 2*runtime.GOMAXPROCS(0)), listShares}
 	if err := run.importDirectory(source, destination); err != nil {
 		return err
 	}

@@ -136,6 +136,16 @@ func (i *importer) removeEntry(parent parentDirectory, entry *api.Entry) (isRemo
 		return false, nil
 	}
 	if namespace.IsDirectory(entry.GetInode()) {
+		shares, err := i.listShares()
+		if err != nil {
+			return false, fmt.Errorf("list the shares: %w", err)
+		}
+		for _, share := range shares {
+			if slices.Contains(share.DirectoryIds, entry.GetInode().GetFileId()) {
+				i.progress.reportProblem(path, fmt.Sprintf("not removed: it is on the path of the share %q; remove or replace that share first", share.Name))
+				return false, nil
+			}
+		}
 		if err := i.removeChildren(parentDirectory{inode: entry.GetInode(), sourcePath: path, document: parent.document}); err != nil {
 			return false, err
 		}

@@ -58,10 +58,24 @@ func HasDirectoryLimits(limits *api.VersionLimits) bool {
 	return len(limits.GetDirectories()) > 0 || len(limits.GetStartDirectories()) > 0 && len(limits.GetEndDirectories()) > 0
 }
 
+// AddExclusion makes limits refuse every user, root included, because the share shareName excludes the office.
+// It is the only directory limit with a name, and never leaves the office.
+func AddExclusion(limits *api.VersionLimits, shareName string) {
+	limits.Directories = append(limits.Directories, &api.Inode{Kind: api.Kind_KIND_DIRECTORY, Name: shareName})
+}
+
+// IsExcluded reports whether AddExclusion has been applied to limits.
+func IsExcluded(limits *api.VersionLimits) bool {
+	return slices.ContainsFunc(limits.GetDirectories(), func(directory *api.Inode) bool { return directory.GetName() != "" })
+}
+
 // CanReach reports whether the directories of limits let user reach their version.
 func CanReach(limits *api.VersionLimits, user User) bool {
 	canSearch := func(directories []*api.Inode) bool {
 		return !slices.ContainsFunc(directories, func(directory *api.Inode) bool { return !Allows(directory, user, Search) })
+	}
+	if IsExcluded(limits) {
+		return false
 	}
 	return user.UID == RootUID || canSearch(limits.GetDirectories()) && (canSearch(limits.GetStartDirectories()) || canSearch(limits.GetEndDirectories()))
 }

@@ -84,3 +84,30 @@ func TestExcludedOfficeFetchesNoReferences(t *testing.T) {
 		require.ElementsMatch(f, parts[:6], recorder.Texts[content.UrgencyExpected])
 	})
 }
+
+func TestExclusionFollowsMovedDirectory(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		alice, bob := f.leeds.as(1), f.perth.as(2)
+		alice.createFiles("hr/list.xlsx", "bid/costs/total.txt", "job/plan.dwg", "archive/old.dwg")
+		f.waitUntilConverged()
+		costs, total, job := bob.stat("bid/costs").Node, bob.stat("bid/costs/total.txt").Node, bob.stat("job").Node
+		f.perth.fs.SetShares(alice.describeShare("hr", "leeds"))
+		alice.rename("bid", "hr/bid")
+		alice.rename("job", "archive/job")
+		f.waitUntilConverged()
+
+		_, err := bob.fs.Lookup(bob.caller, costs, "total.txt")
+		require.ErrorIs(f, err, filesystem.ErrPermission)
+		_, err = bob.fs.ReadDirectory(bob.caller, costs)
+		require.ErrorIs(f, err, filesystem.ErrPermission)
+		for _, flags := range []filesystem.OpenFlags{{}, {Write: true}} {
+			_, err = bob.fs.Open(bob.caller, total, flags)
+			require.ErrorIs(f, err, filesystem.ErrPermission)
+		}
+		_, _, err = bob.fs.Create(bob.caller, costs, "new.txt", 0o644, filesystem.OpenFlags{Write: true})
+		require.ErrorIs(f, err, filesystem.ErrPermission)
+		_, err = bob.fs.Lookup(bob.caller, job, "plan.dwg")
+		require.NoError(f, err)
+	})
+}

@@ -115,7 +115,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 		feedReceiver)
 	bursts := ahead.New(config, entries, log, leaseTable, waitLoop, hubSessions, nameTree, editTable, hubCalls, leaseManager, setIndex, lister, acquirer)
 	resolver := locking.NewResolver(config, primaryTerm, entries, log, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable, retries, hubCalls,
-		lister, leaseManager, observedStore, commitOrder, editDriver)
+		lister, leaseManager, observedStore, commitOrder, editDriver, shareTable)
 	locker := locking.NewLocker(config, primaryTerm, entries, log, leaseTable, waitLoop, nodeTable, hubSessions, nameLocks, nameTree, editTable,
 		retries, hubCalls, changeNotifier, leaseManager, setIndex, policy, readerLocks, commitOrder, editDriver, loadedSets, judge, acquirer, bursts, resolver)
 	callRunner := runner.New(config, waitLoop, handleTable, nameLocks, editTable, retries, hubCalls, changeNotifier, leaseManager, policy,

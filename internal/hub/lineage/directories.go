@@ -91,17 +91,17 @@ func (d *directory) findState(isEarlier func(*api.Entry) bool) *api.Entry {
 	return d.states[index]
 }
 
-// listHistoricalLimits returns the limits of a directory and of its ancestors when a change in it was committed, and when that
+// listHistoricalStates returns the states of a directory and of its ancestors when a change in it was committed, and when that
 // was saved. An office does not commit its changes in the order of their saves. A saveTime of 0 is unknown.
-func (w *Walker) listHistoricalLimits(directoryID string, commitTime, saveTime int64) (limits []*api.Inode) {
+func (w *Walker) listHistoricalStates(directoryID string, commitTime, saveTime int64) (states []*api.Entry) {
 	wasCommitted := func(state *api.Entry) bool { return state.CommitTime <= commitTime }
 	wasSaved := func(state *api.Entry) bool {
 		return wasCommitted(state) && (saveTime == 0 || state.SaveTime <= saveTime)
 	}
 	for _, isEarlier := range []func(*api.Entry) bool{wasCommitted, wasSaved} {
-		limits = appendDirectoryLimits(limits, w.listAncestors(directoryID, func(d *directory) *api.Entry { return d.findState(isEarlier) }))
+		states = append(states, w.listAncestors(directoryID, func(d *directory) *api.Entry { return d.findState(isEarlier) })...)
 	}
-	return limits
+	return states
 }
 
 // listAncestors returns the selected states of a directory and of its ancestors, up to the root.

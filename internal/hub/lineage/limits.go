@@ -74,7 +74,10 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 			}
 			return true
 		}) {
-			return &api.VersionLimits{Files: []*api.Inode{{Kind: api.Kind_KIND_FILE}, newClosedDirectory()}, Directories: []*api.Inode{newClosedDirectory()}}
+			return &api.VersionLimits{
+				Files: []*api.Inode{{Kind: api.Kind_KIND_FILE}, newClosedDirectory()}, Directories: []*api.Inode{newClosedDirectory()},
+				PresentKeys: limits.PresentKeys,
+			}
 		}
 	}
 	if own.DirectoryId != "" { // a directory continues by its ID
@@ -102,8 +105,16 @@ func (w *Walker) limitVersion(version *api.VersionRef) *api.VersionLimits {
 		}
 	}
 	if own.EndTime != 0 {
-		limits.StartDirectories = w.listHistoricalLimits(version.Key.DirectoryId, own.StartTime, own.StartSaveTime)
-		limits.EndDirectories = w.listHistoricalLimits(version.Key.DirectoryId, own.EndTime, own.EndSaveTime)
+		startStates := w.listHistoricalStates(version.Key.DirectoryId, own.StartTime, own.StartSaveTime)
+		endStates := w.listHistoricalStates(version.Key.DirectoryId, own.EndTime, own.EndSaveTime)
+		limits.StartDirectories, limits.EndDirectories = appendDirectoryLimits(nil, startStates), appendDirectoryLimits(nil, endStates)
+		// A former ancestor contained the version at its start and at its end. An office applies the exclusions of shares to it.
+		for _, state := range startStates {
+			isInParent := func(key *api.Key) bool { return key.DirectoryId == state.Key.DirectoryId }
+			if !slices.ContainsFunc(limits.PresentKeys, isInParent) && slices.ContainsFunc(endStates, func(end *api.Entry) bool { return isInParent(end.Key) }) {
+				addKey(&api.Key{DirectoryId: state.Key.DirectoryId})
+			}
+		}
 	}
 	return limits
 }

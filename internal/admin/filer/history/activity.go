@@ -54,16 +54,19 @@ func (r ActivityReader) ScanRows(request *api.ActivityRequest, visit func(*api.A
 	}
 }
 
-// canList reports whether the caller may list the directory in which a row has sharePath.
+// canList reports whether the caller may list the directory in which a row has sharePath, and those between it and r.Target.
 func (r ActivityReader) canList(row *api.Activity, directoryID, sharePath string) (bool, error) {
 	if !row.HasRemovedDirectory || directoryID == namespace.RootID {
-		return r.View.CanSee(share.CleanPath(sharePath)), nil
+		return r.View.CanDiscover(r.Target.Path, share.CleanPath(sharePath)), nil
 	}
 	err := r.View.CheckListing(directoryID) // another directory may have its path now
 	if errors.Is(err, filesystem.ErrPermission) {
 		return false, nil
+	} else if err != nil || r.View.Caller.IsAdministrator() {
+		return err == nil, err
 	}
-	return err == nil, err
+	located, err := r.View.LocateDirectory(directoryID)
+	return err == nil && (located.UnlistedPath == "" || namespace.IsWithin(r.Target.Path, located.UnlistedPath)), err
 }
 
 // ConvertRow returns nil if the caller can see neither name. A rename with one visible name looks like a deletion or a creation.

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,6 +49,9 @@ func (h *Reader) LimitVersion(version *api.Entry) (*api.Inode, error) {
 
 // ApplyLimits fails if the directories of limits keep the caller from version.
 func (h *Reader) ApplyLimits(version *api.Entry, limits *api.VersionLimits) (*api.Inode, error) {
+	if access.IsExcluded(limits) {
+		return nil, fmt.Errorf("%w: it is or was in a share that excludes this office", filesystem.ErrPermission)
+	}
 	if !h.view.Caller.IsAdministrator() && !access.CanReach(limits, h.view.GetUser()) {
 		return nil, filesystem.ErrPermission
 	}

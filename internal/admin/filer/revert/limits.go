@@ -48,7 +48,7 @@ func (p *revertPlan) loadLimits(reader *history.Reader, groups []*revertedGroup)
 		if name.isChangedElsewhere || name.hasLeftScope {
 			name.limits.Files = slices.DeleteFunc(limits[index].GetFiles(), isSetByUser)
 		}
-		if name.isChangedElsewhere {
+		if name.isChangedElsewhere || access.IsExcluded(limits[index]) {
 			name.limits.Directories = limits[index].GetDirectories()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
+	"leasefs/internal/core/namespace"
 )
 
 // GetUser returns the caller's credentials.
@@ -15,9 +16,26 @@ func (v *View) GetUser() access.User {
 	return access.User{UID: v.Caller.UID, GID: v.Caller.GID, Groups: v.Caller.Groups}
 }
 
-// CheckAccess applies the mode bits and the access control list. Only Samba can evaluate a list
+// checkExclusion refuses a directory of a share that excludes the office, also to root.
+func (v *View) checkExclusion(directoryID string) error {
+	if v.FileSystem.IsExcluded(directoryID) {
+		return fmt.Errorf("%w: its share excludes the office %q", filesystem.ErrPermission, v.FileSystem.GetSummary().Office)
+	}
+	return nil
+}
+
+// CheckAccess applies the exclusion of a directory, the mode bits and the access control list. Only Samba can evaluate a list
 // fully, so nobody but the owner may change an inode that has one.
 func (v *View) CheckAccess(inode *api.Inode, bits uint32) error {
+	if namespace.IsDirectory(inode) && inode.GetFileId() != "" {
+		if err := v.checkExclusion(inode.GetFileId()); err != nil {
+			return err
+		}
+	}
+	return v.checkPermissions(inode, bits)
+}
+
+func (v *View) checkPermissions(inode *api.Inode, bits uint32) error {
 	switch {
 	case v.Caller.IsAdministrator():
 	case bits&access.Write != 0 && inode.GetUid() != v.Caller.UID && access.HasACL(inode):

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"path"
 
 	"leasefs/api"
@@ -19,9 +20,12 @@ func (v *View) CheckDirectory(directoryID string) (err error) {
 type LocatedDirectory struct {
 	Path        string
 	permissions *api.Inode
+	// UnlistedPath is the longest prefix of Path whose parent the caller may not list, or empty.
+	UnlistedPath string
 }
 
 // LocateDirectory fails unless the latest permissions of a directory and its ancestors let the caller search them.
+// An administrator also gets the paths in a share that excludes the office.
 func (v *View) LocateDirectory(directoryID string) (LocatedDirectory, error) {
 	located, isKnown := v.locatedDirectories[directoryID]
 	if isKnown {
@@ -32,10 +36,16 @@ func (v *View) LocateDirectory(directoryID string) (LocatedDirectory, error) {
 		return LocatedDirectory{}, err
 	}
 	for _, ancestor := range response.GetAncestors() {
-		if err := v.CheckAccess(ancestor.GetPermissions(), access.Search); err != nil {
-			return LocatedDirectory{}, err
+		if !v.Caller.IsAdministrator() {
+			if err := cmp.Or(v.checkExclusion(ancestor.GetDirectoryId()), v.checkPermissions(ancestor.GetPermissions(), access.Search)); err != nil {
+				return LocatedDirectory{}, err
+			}
 		}
-		located = LocatedDirectory{path.Join(located.Path, ancestor.GetSpelling()), ancestor.GetPermissions()}
+		located.Path = path.Join(located.Path, ancestor.GetSpelling())
+		if located.permissions != nil && v.checkPermissions(located.permissions, access.Read) != nil {
+			located.UnlistedPath = located.Path
+		}
+		located.permissions = ancestor.GetPermissions()
 	}
 	v.locatedDirectories[directoryID] = located
 	return located, nil
@@ -61,7 +71,7 @@ func (v *View) InspectTree(request *api.InspectRequest) (*api.InspectResponse, e
 
 // RecordDirectory saves LocateDirectory the request for an existing directory.
 func (v *View) RecordDirectory(directory *Location) {
-	v.locatedDirectories[directory.GetDirectoryID()] = LocatedDirectory{directory.Path, directory.GetInode()}
+	v.locatedDirectories[directory.GetDirectoryID()] = LocatedDirectory{Path: directory.Path, permissions: directory.GetInode()}
 }
 
 // ForgetDirectories discards the results of LocateDirectory, after a directory has been moved.

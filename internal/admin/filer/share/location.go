@@ -147,6 +147,16 @@ func (v *View) CanSee(sharePath string) bool {
 	return isVisible
 }
 
+// CanDiscover is CanSee for a caller who has named only knownPath: each other name of sharePath must be listable too.
+func (v *View) CanDiscover(knownPath, sharePath string) bool {
+	for v.CanSee(sharePath) {
+		if sharePath = CleanPath(path.Dir(sharePath)); sharePath == "" || v.Caller.IsAdministrator() || namespace.IsWithin(knownPath, sharePath) {
+			return true
+		}
+	}
+	return false
+}
+
 func splitPath(sharePath string) []string {
 	return strings.FieldsFunc(path.Clean("/"+sharePath), func(character rune) bool { return character == '/' })
 }

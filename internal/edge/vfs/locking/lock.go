@@ -319,6 +319,9 @@ func (l *Locker) LockForChange(op *call.Operation, names ...*call.Name) error {
 // LockNode blocks until op may change the name of a node, and returns ErrStale unless that name still leads to
 // the revision that the caller has checked.
 func (l *Locker) LockNode(op *call.Operation, id filesystem.NodeID, purpose call.Intent) (locked *nodes.Node, name *call.Name, err error) {
+	if err := l.resolver.CheckExclusion(op, id); err != nil {
+		return nil, nil, err
+	}
 	if locked, err = l.nodes.GetNode(id); err != nil {
 		return nil, nil, err
 	}

@@ -28,6 +28,7 @@ import (
 	"leasefs/internal/edge/tree"
 	"leasefs/internal/edge/vfs/hubcall"
 	"leasefs/internal/edge/vfs/listing"
+	"leasefs/internal/edge/vfs/shares"
 )
 
 // Resolver resolves names and verifies their paths.
@@ -49,6 +50,7 @@ type Resolver struct {
 	observed    *observed.Store
 	ordering    *ordering.Order
 	lifecycle   *lifecycle.Driver
+	shares      *shares.Table
 }
 
 // NewResolver returns a Resolver with its collaborators.
@@ -56,12 +58,12 @@ func NewResolver(
 	config *host.Config, primaryTerm replica.PrimaryTerm, catalog *catalog.Catalog, log *oplog.Log, monitor *monitor.Monitor,
 	nodes *nodes.Table, hub *hubsession.Sessions, nameLocks *namelocks.Table, tree *tree.Tree, edits *edits.Table,
 	retries *kernelcompat.Retries, hubCalls *hubcall.Caller, listings *listing.Lister, leases *leases.Manager, observed *observed.Store,
-	ordering *ordering.Order, lifecycle *lifecycle.Driver,
+	ordering *ordering.Order, lifecycle *lifecycle.Driver, shares *shares.Table,
 ) *Resolver {
 	return &Resolver{
 		config: config, primaryTerm: primaryTerm, catalog: catalog, log: log, monitor: monitor, nodes: nodes, hub: hub, nameLocks: nameLocks,
 		tree: tree, edits: edits, retries: retries, hubCalls: hubCalls, listings: listings, leases: leases, observed: observed,
-		ordering: ordering, lifecycle: lifecycle,
+		ordering: ordering, lifecycle: lifecycle, shares: shares,
 	}
 }
 
@@ -98,6 +100,9 @@ func (r *Resolver) confirmDirectory(op *call.Operation, name *call.Name) error {
 
 // ResolveName may block until the office knows whether a name exists.
 func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spelling string, purpose call.Intent) (*call.Name, error) {
+	if err := r.CheckExclusion(op, parent); err != nil {
+		return nil, err
+	}
 	directory, err := r.nodes.GetDirectory(parent)
 	if err != nil {
 		return nil, err
@@ -127,6 +132,9 @@ func (r *Resolver) ResolveName(op *call.Operation, parent filesystem.NodeID, spe
 
 // PrepareReadOpen may block. The kernel may have cached the node's name, so no ResolveName need precede the open.
 func (r *Resolver) PrepareReadOpen(op *call.Operation, id filesystem.NodeID) error {
+	if err := r.CheckExclusion(op, id); err != nil {
+		return err
+	}
 	if err := r.PreloadNodeObservedVersions(op, id); err != nil {
 		return err
 	}

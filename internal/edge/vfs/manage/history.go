@@ -77,7 +77,7 @@ func (h *History) fetchCommittedLimits(versions []*api.VersionRef, timeout time.
 	return limits, nil
 }
 
-// addUncommittedLimits follows the present names in limits through the operation log.
+// addUncommittedLimits follows the present names in limits through the operation log, and then applies the office's exclusions.
 func (h *History) addUncommittedLimits(limits *api.VersionLimits) {
 	var keys []namespace.Key
 	addKey := func(key namespace.Key) {
@@ -102,6 +102,7 @@ func (h *History) addUncommittedLimits(limits *api.VersionLimits) {
 			}
 		}
 	}
+	h.shares.LimitVersion(limits)
 }
 
 // addAncestorLimits adds a directory that this office has used, and its ancestors.
@@ -149,8 +150,8 @@ func (h *History) ListPath(id filesystem.NodeID) (path []*api.Inode) {
 func (h *History) IsExcluded(directoryID string) bool {
 	h.monitor.Lock()
 	defer h.monitor.Unlock()
-	isExcluded, _ := h.shares.FindVerdict(directoryID)
-	return isExcluded
+	isExcluded, isKnown := h.shares.FindVerdict(directoryID)
+	return isExcluded && isKnown
 }
 
 // FindAppliedCopy implements filesystem.Past.

@@ -13,9 +13,6 @@ import (
 // Lookup implements filesystem.FileSystem.
 func (o *Operations) Lookup(caller filesystem.Caller, parent filesystem.NodeID, spelling string) (attributes filesystem.Attributes, err error) {
 	err = o.runner.Run(caller, func(op *call.Operation) error {
-		if err := o.shares.CheckAccess(parent); err != nil {
-			return err
-		}
 		repeatedOpen := o.retries.GetStaleRead(op) // it may expire during the wait
 		name, err := o.resolver.ResolveName(op, parent, spelling, call.IntentChange)
 		if errors.Is(err, namespace.ErrInvalidName) {
@@ -45,7 +42,7 @@ func (o *Operations) ReadDirectory(caller filesystem.Caller, id filesystem.NodeI
 	err = o.runner.Run(caller, func(op *call.Operation) error {
 		directory, err := o.nodes.GetDirectory(id)
 		if err == nil {
-			err = o.shares.CheckAccess(id)
+			err = o.resolver.CheckExclusion(op, id)
 		}
 		if err == nil && op.IsDryRun {
 			err = cmp.Or(o.listings.LoadDirectory(op, directory.Inode().GetFileId()), filesystem.ErrReady)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 	"leasefs/internal/core/sharerules"
@@ -73,14 +74,35 @@ func (t *Table) CheckRemoval(inode *api.Inode) error {
 	return nil
 }
 
-// CheckAccess refuses the names in a directory that is at or beneath an excluded one.
+// HasExclusions reports whether any share excludes the office.
+func (t *Table) HasExclusions() bool { return len(t.excludedNames) > 0 }
+
+// CheckDirectory refuses the own directory of a share that excludes the office.
+func (t *Table) CheckDirectory(directoryID string) error {
+	if name, isExcluded := t.excludedNames[directoryID]; isExcluded {
+		return fmt.Errorf("%w: the share %q excludes the office %q", filesystem.ErrPermission, name, t.config.Office)
+	}
+	return nil
+}
+
+// LimitVersion adds an exclusion to limits if one of the directories above their version or its document is excluded.
+func (t *Table) LimitVersion(limits *api.VersionLimits) {
+	for _, key := range limits.GetPresentKeys() {
+		if name, isExcluded := t.excludedNames[key.GetDirectoryId()]; isExcluded {
+			access.AddExclusion(limits, name)
+			return
+		}
+	}
+}
+
+// CheckAccess refuses a directory that is at or beneath an excluded one, by the parents of its node.
 func (t *Table) CheckAccess(id filesystem.NodeID) error {
-	if len(t.excludedNames) == 0 {
+	if !t.HasExclusions() {
 		return nil
 	}
 	for _, ancestor := range t.nodes.Find(id).ListAncestors() {
-		if name, isExcluded := t.excludedNames[ancestor.Inode().GetFileId()]; isExcluded {
-			return fmt.Errorf("%w: the share %q excludes the office %q", filesystem.ErrPermission, name, t.config.Office)
+		if err := t.CheckDirectory(ancestor.Inode().GetFileId()); err != nil {
+			return err
 		}
 	}
 	return nil
