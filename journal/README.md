@@ -176,6 +176,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [A revert plans by documents and sets](revert-plan.md)
 - [Usage, snapshots and quotas](space.md)
 - [Shares are paths in the firm's settings, and their directories cannot move](shares.md)
+- [An exclusion is a limit of a version and of a directory](excluded-offices.md)
 - [Console accounts and requests to other offices are part of the firm's settings](help-desk.md)
 - [Filers measure their own latencies, and a limit caps the pacer's rate](performance-and-limits.md)
 - [An upgrade under load](upgrade-under-load.md)
