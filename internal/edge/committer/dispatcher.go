@@ -289,7 +289,11 @@ func (d *Dispatcher) examineGroup(group *oplog.Group, state *groupState, now tim
 	if group.HasTentativeRecord() {
 		return // the log reports the change
 	}
-	if slices.ContainsFunc(group.Records, d.office.HasSharedWriter) {
+	// An rmdir seals the deletions beneath it, which must still follow the saves that replace their files.
+	isEarlyDeletion := func(record *oplog.Record) bool {
+		return group.IsSealed && record.IsDeletion() && record.RemovedDirectoryID == "" && d.office.IsBehindEarlierSaves(record)
+	}
+	if slices.ContainsFunc(group.Records, d.office.HasSharedWriter) || slices.ContainsFunc(group.Records, isEarlyDeletion) {
 		d.poll(group, state, now)
 		return
 	}
