@@ -69,7 +69,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The pair's quorum](pair-quorum.md)
 - [Write-through mode](write-through.md) †
 - [Pipelined write-through](pipelined-write-through.md)
-- [Saves overtake a batch that awaits its upload](overtaken-batches.md)
+- [Why no save overtakes a batch that awaits its upload](overtaken-batches.md)
 - [Staging: append-only segments that stream to the standby](staging-segments.md)
 - [Why copying in small files takes 8 ms a file](small-saves.md) †
 - [One log for records and small saves](write-path.md)
@@ -191,6 +191,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 
 ## Tests and what they found
 
+- [The full test run on eight cores](tests-on-eight-cores.md)
 - [The seeded simulation](simulation.md) †
 - [The last findings of the simulation](rare-simulation-findings.md)
 - [Checks of invariants](invariant-checks.md)
