@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,6 +15,11 @@ import (
 func BuildRelease(t testing.TB, commit string) string {
 	t.Helper()
 	path := getToolPath(filepath.Join(commit, "leasefs"))
+	// Concurrent builds would each compile the same packages.
+	require.NoError(t, os.MkdirAll(getToolPath(""), 0o755))
+	lock := flock.New(getToolPath(commit + ".lock"))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
