@@ -201,6 +201,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Five tests that failed now and then](unreliable-tests.md)
 - [Tracing the suspected losses at c2f7336e](suspected-losses.md)
 - [A soak with faults](soak.md)
+- [Loads on 0.7.0, with 32 cores](loads-on-0.7.0.md)
 - [An independent audit of the promises](audit.md)
 - [Review of the fault tests and checkers](checker-review.md)
 - [The link emulator has two modes behind one loopback address](link-emulator.md)
