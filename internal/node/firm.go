@@ -60,7 +60,7 @@ func serveSettingsQuery[Response any](p *process, method admin.Method[admin.Empt
 
 func serveSettingsChange[Request, Response any](p *process, method admin.Method[Request, Response], change func(Request) (Response, error)) {
 	method.Handle(p.admin, func(_ context.Context, caller admin.Caller, request Request) (response Response, err error) {
-		logEnd := admin.LogAction(p.logger.With("uid", caller.UID), method, request)
+		logEnd := admin.LogAction(p.logger, method, request, "uid", caller.UID)
 		if err = caller.RequireAdministrator(); err == nil {
 			response, err = change(request)
 		}

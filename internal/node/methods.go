@@ -52,7 +52,7 @@ func handleChange[Request, Response any](e *edge, method admin.Method[Request, R
 		if e.firm.IsBlocked(client.Caller().UID) {
 			return response, fmt.Errorf("permission denied: an administrator has blocked uid %d", client.Caller().UID)
 		}
-		logEnd := admin.LogAction(e.logger.With("uid", client.Caller().UID), method, request)
+		logEnd := admin.LogAction(e.logger, method, request, "uid", client.Caller().UID)
 		response, err = handle(client, request)
 		logEnd(err)
 		time.Sleep(2 * filesystem.CacheLifetime) // the change bypassed the kernel, whose cache must lapse

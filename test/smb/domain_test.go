@@ -57,6 +57,16 @@ kdc = 192.0.2.1
 }
 `
 
+// requireUserName repeats a lookup that has timed out, as a filer does. The first name that it gets must be expected.
+func requireUserName(t *testing.T, server *smb.Server, uid uint32, expected string) {
+	var name string
+	harness.WaitUntil(t, "winbind answers", func() bool {
+		name = server.FindUserName(uid)
+		return name != ""
+	})
+	require.Equal(t, expected, name)
+}
+
 // testKerberosFailover lets two filers take turns at the one address that files.firm.test stands for.
 func testKerberosFailover(t *testing.T, shareDirectory string, keytab []byte) {
 	const port = 1450
@@ -88,7 +98,7 @@ func testKerberosFailover(t *testing.T, shareDirectory string, keytab []byte) {
 			require.NotContains(t, putFile("carol"), "NT_STATUS_")
 			info, err := os.Stat(filepath.Join(shareDirectory, name))
 			require.NoError(t, err)
-			require.Equal(t, "carol", server.FindUserName(info.Sys().(*syscall.Stat_t).Uid))
+			requireUserName(t, server, info.Sys().(*syscall.Stat_t).Uid, "carol")
 			require.NotContains(t, account{port: port, user: `FIRM\dave`, password: domainPassword}.runSmbclient(t, "ls"), "NT_STATUS_", "NTLM still works")
 		}
 		server.Stop()
@@ -184,7 +194,7 @@ func TestDomainUsers(t *testing.T) {
 			info, err := os.Stat(filepath.Join(shareDirectory, name))
 			require.NoError(t, err)
 			uids[name] = info.Sys().(*syscall.Stat_t).Uid
-			require.Equal(t, user, servers[filer].FindUserName(uids[name]))
+			requireUserName(t, servers[filer], uids[name], user)
 		}
 	}
 	require.Equal(t, []uint32{uids["carol0"], uids["dave0"]}, []uint32{uids["carol1"], uids["dave1"]})
