@@ -9,6 +9,8 @@
 | **Shuffle the scripts, and start one only while a fifth of the processors is idle** | Chosen. One script for every two cores always runs. |
 | The race detector for all packages | After 14 minutes `edge/vfs` and `edge/filestore` were still running, with 6 and 9 GB, and no test of a cluster had started. |
 | **No race detector for the seven heavy packages on the simulated scheduler** | Chosen. Each of their tests runs on one thread, so the detector could see only a variable that two parallel tests share. They get the invariants by their build tag, and run beside the tests of clusters. The packages with real threads keep it. |
+| Ten clusters at once, beside the compiler, the unit tests and four scripts | About 250 tests of clusters took 25 minutes at a load of up to 290. Two failed for lack of CPU time: winbind missed a timeout of 1 s, and Linux's client read without its cache, which was not traced further. Both passed with priority. |
+| **Six clusters at once, after the unit tests** | Chosen. |
 
 `nice` had no effect between the runs, because Linux's autogroups give each session an equal share.
 

@@ -55,13 +55,14 @@ fi
 simulated_packages=(./internal/edge/{vfs,pair,provenance,editsession} ./internal/hub{,/multiraft} ./internal/testing/sim)
 # These simulate sets of thousands of files, whose invariants take too long to check.
 large_set_tests='TestCopyOfAGeodatabaseSkipsNoFile|TestIncompleteCopyOfASet'
-# They use the processors while the tests of clusters wait.
-nice go test -tags invariants -count=1 -timeout 90m -skip "$large_set_tests" "$@" "${simulated_packages[@]}" &
+# Tests of clusters fail without enough CPU time, so they run after the others. The simulations use what both leave.
+nice -n 19 go test -tags invariants -count=1 -timeout 90m -skip "$large_set_tests" "$@" "${simulated_packages[@]}" &
 simulations_id=$!
-nice go test -count=1 -timeout 90m -run "$large_set_tests" "$@" ./internal/edge/vfs &
+nice -n 19 go test -count=1 -timeout 90m -run "$large_set_tests" "$@" ./internal/edge/vfs &
 large_sets_id=$!
-mapfile -t other_packages < <(go list ./test/... ./... | grep -vxFf <(go list "${simulated_packages[@]}"))
+mapfile -t other_packages < <(go list ./... | grep -vxFf <(go list ./test/... "${simulated_packages[@]}"))
 run_stage go test -race -count=1 -timeout 90m "$@" "${other_packages[@]}"
+run_stage go test -race -count=1 -timeout 90m "$@" ./test/...
 wait "$simulations_id" || failed_commands+=("go test ${simulated_packages[*]}")
 wait "$large_sets_id" || failed_commands+=("go test -run $large_set_tests")
 if ((EUID == 0)); then

@@ -85,7 +85,7 @@ func AcquireSlot(t testing.TB) {
 	t.Helper()
 	require.NoError(t, os.MkdirAll(getToolPath(""), 0o755))
 	for {
-		for index := range min(runtime.NumCPU()*5/4, 16) {
+		for index := range max(2, min(runtime.NumCPU()*3/4, 16)) {
 			lock := flock.New(getToolPath(fmt.Sprintf("slot%d.lock", index)))
 			isLocked, err := lock.TryLock()
 			require.NoError(t, err)
