@@ -96,7 +96,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{`inspect: {scan_changes: {}}`, "no body that an office may send"},
 		{`inspect: {locate_directory_id: ""}`, "locate_directory_id"},
 		{`inspect: {browse: {start: {directory_id: "d"}}}`, "limit is 0"},
-		{`format_version: 7 describe: {}`, "format_version is 7"},
+		{`format_version: 8 describe: {}`, "format_version is 8"},
 		{`open_session: {shard: 4}`, "shard is 4"},
 		{`acquire: {}`, "directory_id"},
 		{`read_references: {directory_id: "d"}`, "key.name is empty"},

@@ -31,7 +31,8 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 	var logged, flushed []*oplog.Record
 	var sessionID string
 	for _, stored := range records {
-		if oplog.IsRecordKey(stored.Key) {
+		switch {
+		case oplog.IsRecordKey(stored.Key):
 			record, _ := oplog.DecodeRecord(stored)
 			MarkSalvaged(record)
 			if mutation := record.Mutation; mutation.GetMode() != api.Mutation_RECOVERY && IsFalseBackup(mutation, patterns) {
@@ -40,11 +41,11 @@ func Salvage(config Config, patterns *namepattern.Patterns, records []replica.Re
 			// The outcome of the revocations that it waits for is unknown.
 			record.Mutation.MustNotWiden = record.Mutation.GetMustNotWiden() || len(record.RevokingDirectoryIDs) > 0
 			logged = append(logged, record)
-		} else if strings.HasPrefix(stored.Key, oplog.FlushPrefix) {
+		case strings.HasPrefix(stored.Key, oplog.FlushPrefix):
 			record, _ := oplog.DecodeRecord(stored)
 			MarkSalvagedFlush(record)
 			flushed = append(flushed, record)
-		} else if stored.Key == replica.KeyPartialLog {
+		case stored.Key == replica.KeyPartialLog:
 			sessionID = string(stored.Value)
 		}
 	}
