@@ -1979,8 +1979,10 @@ func (x *OpenFile) GetFileSpelling() string {
 }
 
 type HeartbeatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardRenewal        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardRenewal        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The shards that are left out although their leaders still respond to this node. This extends neither a term nor freshness.
+	LateShards    []uint32 `protobuf:"varint,2,rep,packed,name=late_shards,json=lateShards,proto3" json:"late_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2020,13 @@ func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 func (x *HeartbeatResponse) GetShards() []*ShardRenewal {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetLateShards() []uint32 {
+	if x != nil {
+		return x.LateShards
 	}
 	return nil
 }
@@ -6809,9 +6818,11 @@ const file_hub_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\v2\r.leasefs.UserR\x04user\x12\x1b\n" +
 	"\topen_time\x18\x03 \x01(\x03R\bopenTime\x12*\n" +
 	"\x11file_directory_id\x18x \x01(\tR\x0ffileDirectoryId\x12#\n" +
-	"\rfile_spelling\x18y \x01(\tR\ffileSpelling\"B\n" +
+	"\rfile_spelling\x18y \x01(\tR\ffileSpelling\"c\n" +
 	"\x11HeartbeatResponse\x12-\n" +
-	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\"\xea\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x15.leasefs.ShardRenewalR\x06shards\x12\x1f\n" +
+	"\vlate_shards\x18\x02 \x03(\rR\n" +
+	"lateShards\"\xea\x02\n" +
 	"\fShardRenewal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.leasefs.HubErrorR\x05error\x12\x1d\n" +

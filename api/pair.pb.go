@@ -538,6 +538,7 @@ type PairRequest struct {
 	SalvageCount     uint32                 `protobuf:"varint,4,opt,name=salvage_count,json=salvageCount,proto3" json:"salvage_count,omitempty"`               // as in PairMember, of the sender
 	HasDamagedDrafts bool                   `protobuf:"varint,5,opt,name=has_damaged_drafts,json=hasDamagedDrafts,proto3" json:"has_damaged_drafts,omitempty"` // the sender has not yet repaired the bytes of a save
 	IsSlow           bool                   `protobuf:"varint,6,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`                                 // the primary has lately run late, so the standby waits longer for it
+	MeasuresCpuShare bool                   `protobuf:"varint,7,opt,name=measures_cpu_share,json=measuresCpuShare,proto3" json:"measures_cpu_share,omitempty"` // without a body: the receiver first measures how much CPU time it can get
 	// Types that are valid to be assigned to Body:
 	//
 	//	*PairRequest_Join
@@ -619,6 +620,13 @@ func (x *PairRequest) GetHasDamagedDrafts() bool {
 func (x *PairRequest) GetIsSlow() bool {
 	if x != nil {
 		return x.IsSlow
+	}
+	return false
+}
+
+func (x *PairRequest) GetMeasuresCpuShare() bool {
+	if x != nil {
+		return x.MeasuresCpuShare
 	}
 	return false
 }
@@ -736,6 +744,7 @@ type PairResponse struct {
 	IsFull         bool                   `protobuf:"varint,8,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`                           // with is_storage_error: the cause is a full disk
 	LacksBlocks    bool                   `protobuf:"varint,9,opt,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`            // for PairHoldRequest: the standby has ignored the hold
 	Holds          []*PairHold            `protobuf:"bytes,10,rep,name=holds,proto3" json:"holds,omitempty"`                                           // for list_holds
+	CpuShare       float64                `protobuf:"fixed64,11,opt,name=cpu_share,json=cpuShare,proto3" json:"cpu_share,omitempty"`                   // for measures_cpu_share; 1 is a whole core
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -838,6 +847,13 @@ func (x *PairResponse) GetHolds() []*PairHold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *PairResponse) GetCpuShare() float64 {
+	if x != nil {
+		return x.CpuShare
+	}
+	return 0
 }
 
 // PairMember describes a machine to its partner.
@@ -2019,14 +2035,15 @@ const file_pair_proto_rawDesc = "" +
 	"\x0eis_disk_copied\x18\n" +
 	" \x01(\bR\fisDiskCopied\x122\n" +
 	"\x15partner_salvage_count\x18\v \x01(\rR\x13partnerSalvageCount\x12$\n" +
-	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xf5\x03\n" +
+	"\x0emay_lack_saves\x18\f \x01(\bR\fmayLackSaves\"\xa3\x04\n" +
 	"\vPairRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x06R\bstreamId\x12\x17\n" +
 	"\ais_idle\x18\x03 \x01(\bR\x06isIdle\x12#\n" +
 	"\rsalvage_count\x18\x04 \x01(\rR\fsalvageCount\x12,\n" +
 	"\x12has_damaged_drafts\x18\x05 \x01(\bR\x10hasDamagedDrafts\x12\x17\n" +
-	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x12'\n" +
+	"\ais_slow\x18\x06 \x01(\bR\x06isSlow\x12,\n" +
+	"\x12measures_cpu_share\x18\a \x01(\bR\x10measuresCpuShare\x12'\n" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x11.leasefs.PairJoinH\x00R\x04join\x12'\n" +
 	"\x04copy\x18\v \x01(\v2\x11.leasefs.PairCopyH\x00R\x04copy\x12-\n" +
@@ -2035,7 +2052,7 @@ const file_pair_proto_rawDesc = "" +
 	"\x04hold\x18\x0e \x01(\v2\x18.leasefs.PairHoldRequestH\x00R\x04hold\x122\n" +
 	"\n" +
 	"list_holds\x18\x0f \x01(\v2\x11.leasefs.PairRankH\x00R\tlistHoldsB\x06\n" +
-	"\x04body\"\xd9\x02\n" +
+	"\x04body\"\xf6\x02\n" +
 	"\fPairResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.leasefs.PairMemberR\x06member\x12\x17\n" +
@@ -2047,7 +2064,8 @@ const file_pair_proto_rawDesc = "" +
 	"\ais_full\x18\b \x01(\bR\x06isFull\x12!\n" +
 	"\flacks_blocks\x18\t \x01(\bR\vlacksBlocks\x12'\n" +
 	"\x05holds\x18\n" +
-	" \x03(\v2\x11.leasefs.PairHoldR\x05holds\"\xd3\x02\n" +
+	" \x03(\v2\x11.leasefs.PairHoldR\x05holds\x12\x1b\n" +
+	"\tcpu_share\x18\v \x01(\x01R\bcpuShare\"\xd3\x02\n" +
 	"\n" +
 	"PairMember\x12%\n" +
 	"\x04rank\x18\x01 \x01(\v2\x11.leasefs.PairRankR\x04rank\x12\x18\n" +
