@@ -156,6 +156,7 @@ const (
 	Conflict_RECOVERY          Conflict_Cause = 4
 	Conflict_PERMISSIONS       Conflict_Cause = 20 // the user's permissions did not take effect as set; a directory's copy is empty
 	Conflict_RESTORED_BACKUP   Conflict_Cause = 21 // the save precedes the restore of a backup of the hub
+	Conflict_DELETION          Conflict_Cause = 22 // the user's deletion or rename did not take effect; the listed copy is the version that stayed
 )
 
 // Enum value maps for Conflict_Cause.
@@ -168,6 +169,7 @@ var (
 		4:  "RECOVERY",
 		20: "PERMISSIONS",
 		21: "RESTORED_BACKUP",
+		22: "DELETION",
 	}
 	Conflict_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -177,6 +179,7 @@ var (
 		"RECOVERY":          4,
 		"PERMISSIONS":       20,
 		"RESTORED_BACKUP":   21,
+		"DELETION":          22,
 	}
 )
 
@@ -4029,6 +4032,7 @@ type Mutation struct {
 	Client              uint64     `protobuf:"fixed64,102,opt,name=client,proto3" json:"client,omitempty"`                                                       // the process or SMB connection that changed the contents under key; 0 if unknown
 	DirectoryPath       string     `protobuf:"bytes,190,opt,name=directory_path,json=directoryPath,proto3" json:"directory_path,omitempty"`                      // for the filer alone: by which the user has reached key, with a final slash; empty for the root or a new directory
 	IsContestedDeletion bool       `protobuf:"varint,191,opt,name=is_contested_deletion,json=isContestedDeletion,proto3" json:"is_contested_deletion,omitempty"` // another office has moved a directory above key, so the name counts as contested
+	MustBeReported      bool       `protobuf:"varint,192,opt,name=must_be_reported,json=mustBeReported,proto3" json:"must_be_reported,omitempty"`                // of a deletion: if the file stays, the hub lists a conflict
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -4374,6 +4378,13 @@ func (x *Mutation) GetDirectoryPath() string {
 func (x *Mutation) GetIsContestedDeletion() bool {
 	if x != nil {
 		return x.IsContestedDeletion
+	}
+	return false
+}
+
+func (x *Mutation) GetMustBeReported() bool {
+	if x != nil {
+		return x.MustBeReported
 	}
 	return false
 }
@@ -6997,7 +7008,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\x95\x0f\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xc0\x0f\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -7052,7 +7063,8 @@ const file_hub_proto_rawDesc = "" +
 	"orphanTime\x12\x16\n" +
 	"\x06client\x18f \x01(\x06R\x06client\x12&\n" +
 	"\x0edirectory_path\x18\xbe\x01 \x01(\tR\rdirectoryPath\x123\n" +
-	"\x15is_contested_deletion\x18\xbf\x01 \x01(\bR\x13isContestedDeletion\",\n" +
+	"\x15is_contested_deletion\x18\xbf\x01 \x01(\bR\x13isContestedDeletion\x12)\n" +
+	"\x10must_be_reported\x18\xc0\x01 \x01(\bR\x0emustBeReported\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +
@@ -7210,7 +7222,7 @@ const file_hub_proto_rawDesc = "" +
 	"matchCount\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18G \x01(\bR\n" +
-	"incomplete\"\xcc\x06\n" +
+	"incomplete\"\xda\x06\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\boriginal\x18\x02 \x01(\v2\f.leasefs.KeyR\boriginal\x12 \n" +
@@ -7231,7 +7243,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0funmatched_heads\x18I \x03(\v2\x0e.leasefs.EntryR\x0eunmatchedHeads\x12*\n" +
 	"\x11is_set_incomplete\x18J \x01(\bR\x0fisSetIncomplete\x12\x17\n" +
 	"\atree_id\x18  \x01(\tR\x06treeId\x120\n" +
-	"\x14present_directory_id\x18! \x01(\tR\x12presentDirectoryId\"\x87\x01\n" +
+	"\x14present_directory_id\x18! \x01(\tR\x12presentDirectoryId\"\x95\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -7240,7 +7252,8 @@ const file_hub_proto_rawDesc = "" +
 	"\vUNSEEN_HEAD\x10\x03\x12\f\n" +
 	"\bRECOVERY\x10\x04\x12\x0f\n" +
 	"\vPERMISSIONS\x10\x14\x12\x13\n" +
-	"\x0fRESTORED_BACKUP\x10\x15\"K\n" +
+	"\x0fRESTORED_BACKUP\x10\x15\x12\f\n" +
+	"\bDELETION\x10\x16\"K\n" +
 	"\x16ResolveConflictRequest\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\tR\vdirectoryId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xb7\x01\n" +
