@@ -101,6 +101,7 @@ type Activity struct {
 	Destination           *Key                   `protobuf:"bytes,10,opt,name=destination,proto3" json:"destination,omitempty"`                                                    // of a rename, as it is spelled
 	DirectoryId           string                 `protobuf:"bytes,11,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                 // if kind is a directory
 	IsDestructive         bool                   `protobuf:"varint,12,opt,name=is_destructive,json=isDestructive,proto3" json:"is_destructive,omitempty"`                          // it has replaced, renamed or deleted a file that its user had not just created
+	Coauthors             []*User                `protobuf:"bytes,13,rep,name=coauthors,proto3" json:"coauthors,omitempty"`                                                        // see Mutation; in a response, user is the one that the request selects
 	// Only in a response:
 	Cursor              []byte `protobuf:"bytes,20,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Path                string `protobuf:"bytes,21,opt,name=path,proto3" json:"path,omitempty"` // with the present or last names of the directories
@@ -224,6 +225,13 @@ func (x *Activity) GetIsDestructive() bool {
 		return x.IsDestructive
 	}
 	return false
+}
+
+func (x *Activity) GetCoauthors() []*User {
+	if x != nil {
+		return x.Coauthors
+	}
+	return nil
 }
 
 func (x *Activity) GetCursor() []byte {
@@ -494,7 +502,7 @@ var File_activity_proto protoreflect.FileDescriptor
 
 const file_activity_proto_rawDesc = "" +
 	"\n" +
-	"\x0eactivity.proto\x12\aleasefs\x1a\vtypes.proto\"\xae\x06\n" +
+	"\x0eactivity.proto\x12\aleasefs\x1a\vtypes.proto\"\xdb\x06\n" +
 	"\bActivity\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1a\n" +
 	"\bspelling\x18\x02 \x01(\tR\bspelling\x12!\n" +
@@ -509,7 +517,8 @@ const file_activity_proto_rawDesc = "" +
 	"\vdestination\x18\n" +
 	" \x01(\v2\f.leasefs.KeyR\vdestination\x12!\n" +
 	"\fdirectory_id\x18\v \x01(\tR\vdirectoryId\x12%\n" +
-	"\x0eis_destructive\x18\f \x01(\bR\risDestructive\x12\x16\n" +
+	"\x0eis_destructive\x18\f \x01(\bR\risDestructive\x12+\n" +
+	"\tcoauthors\x18\r \x03(\v2\r.leasefs.UserR\tcoauthors\x12\x16\n" +
 	"\x06cursor\x18\x14 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04path\x18\x15 \x01(\tR\x04path\x12)\n" +
 	"\x10destination_path\x18\x16 \x01(\tR\x0fdestinationPath\x122\n" +
@@ -580,16 +589,17 @@ var file_activity_proto_depIdxs = []int32{
 	0,  // 2: leasefs.Activity.action:type_name -> leasefs.Activity.Action
 	7,  // 3: leasefs.Activity.user:type_name -> leasefs.User
 	5,  // 4: leasefs.Activity.destination:type_name -> leasefs.Key
-	8,  // 5: leasefs.Activity.previous:type_name -> leasefs.Entry
-	8,  // 6: leasefs.Activity.head:type_name -> leasefs.Entry
-	0,  // 7: leasefs.ActivityRequest.action:type_name -> leasefs.Activity.Action
-	1,  // 8: leasefs.ActivityPage.rows:type_name -> leasefs.Activity
-	7,  // 9: leasefs.Burst.user:type_name -> leasefs.User
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 5: leasefs.Activity.coauthors:type_name -> leasefs.User
+	8,  // 6: leasefs.Activity.previous:type_name -> leasefs.Entry
+	8,  // 7: leasefs.Activity.head:type_name -> leasefs.Entry
+	0,  // 8: leasefs.ActivityRequest.action:type_name -> leasefs.Activity.Action
+	1,  // 9: leasefs.ActivityPage.rows:type_name -> leasefs.Activity
+	7,  // 10: leasefs.Burst.user:type_name -> leasefs.User
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_activity_proto_init() }

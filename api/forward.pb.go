@@ -860,6 +860,7 @@ type PrepareResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vote          PrepareResult_Vote     `protobuf:"varint,1,opt,name=vote,proto3,enum=leasefs.PrepareResult_Vote" json:"vote,omitempty"`
 	Directory     *Inode                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"` // of the command that has prepared the part
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +907,13 @@ func (x *PrepareResult) GetDirectory() *Inode {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *PrepareResult) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type FindLinksRequest struct {
@@ -1193,10 +1201,11 @@ const file_forward_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x1c.leasefs.FeedAcknowledgementR\x05items\"_\n" +
 	"\x13FeedAcknowledgement\x120\n" +
 	"\trequester\x18\x01 \x01(\v2\x12.leasefs.RequesterR\trequester\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb7\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xcb\x01\n" +
 	"\rPrepareResult\x12/\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x1b.leasefs.PrepareResult.VoteR\x04vote\x12,\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x0e.leasefs.InodeR\tdirectory\"G\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"G\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\f\n" +

@@ -3140,6 +3140,7 @@ type CommitRequest struct {
 	// Likewise: an earlier part has taken effect. If the group is rejected, only the names that another office has taken become copies.
 	MustTakeEffect bool     `protobuf:"varint,163,opt,name=must_take_effect,json=mustTakeEffect,proto3" json:"must_take_effect,omitempty"`
 	AwaitedPackIds []string `protobuf:"bytes,164,rep,name=awaited_pack_ids,json=awaitedPackIds,proto3" json:"awaited_pack_ids,omitempty"` // as in RegistryUpdate
+	CommitTime     int64    `protobuf:"varint,200,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`              // with is_staged: the decision_time of the save, which all its versions get
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3256,6 +3257,13 @@ func (x *CommitRequest) GetAwaitedPackIds() []string {
 		return x.AwaitedPackIds
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
 }
 
 // SavePart is the position of a group in a save of one file set that needs several groups.
@@ -4033,6 +4041,7 @@ type Mutation struct {
 	DirectoryPath       string     `protobuf:"bytes,190,opt,name=directory_path,json=directoryPath,proto3" json:"directory_path,omitempty"`                      // for the filer alone: by which the user has reached key, with a final slash; empty for the root or a new directory
 	IsContestedDeletion bool       `protobuf:"varint,191,opt,name=is_contested_deletion,json=isContestedDeletion,proto3" json:"is_contested_deletion,omitempty"` // another office has moved a directory above key, so the name counts as contested
 	MustBeReported      bool       `protobuf:"varint,192,opt,name=must_be_reported,json=mustBeReported,proto3" json:"must_be_reported,omitempty"`                // of a deletion: if the file stays, the hub lists a conflict
+	Coauthors           []*User    `protobuf:"bytes,200,rep,name=coauthors,proto3" json:"coauthors,omitempty"`                                                   // the other users whose writes to the open file this mutation saves, by UID; at most MaxCoauthors
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -4387,6 +4396,13 @@ func (x *Mutation) GetMustBeReported() bool {
 		return x.MustBeReported
 	}
 	return false
+}
+
+func (x *Mutation) GetCoauthors() []*User {
+	if x != nil {
+		return x.Coauthors
+	}
+	return nil
 }
 
 // SharedSet is an office's lease on a shared set, and what the hub needs to copy all its members.
@@ -6931,7 +6947,7 @@ const file_hub_proto_rawDesc = "" +
 	"kept_names\x18\x8c\x01 \x03(\tR\tkeptNames\"e\n" +
 	"\x0eRecallProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12*\n" +
-	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\x87\x04\n" +
+	"\apartial\x18\x02 \x01(\v2\x10.leasefs.ContentR\apartial\"\xa9\x04\n" +
 	"\rCommitRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\tmutations\x18\x02 \x03(\v2\x11.leasefs.MutationR\tmutations\x12\x1a\n" +
@@ -6945,7 +6961,9 @@ const file_hub_proto_rawDesc = "" +
 	"\x04part\x18\xa1\x01 \x01(\v2\x11.leasefs.SavePartR\x04part\x12\x1c\n" +
 	"\tis_staged\x18\xa2\x01 \x01(\bR\bisStaged\x12)\n" +
 	"\x10must_take_effect\x18\xa3\x01 \x01(\bR\x0emustTakeEffect\x12)\n" +
-	"\x10awaited_pack_ids\x18\xa4\x01 \x03(\tR\x0eawaitedPackIdsJ\x06\b\xa0\x01\x10\xa1\x01\"b\n" +
+	"\x10awaited_pack_ids\x18\xa4\x01 \x03(\tR\x0eawaitedPackIds\x12 \n" +
+	"\vcommit_time\x18\xc8\x01 \x01(\x03R\n" +
+	"commitTimeJ\x06\b\xa0\x01\x10\xa1\x01\"b\n" +
 	"\bSavePart\x12\x17\n" +
 	"\asave_id\x18\x01 \x01(\tR\x06saveId\x12'\n" +
 	"\x05lease\x18\x02 \x01(\v2\x11.leasefs.LeaseRefR\x05lease\x12\x14\n" +
@@ -7008,7 +7026,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xc0\x0f\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xee\x0f\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -7064,7 +7082,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x06client\x18f \x01(\x06R\x06client\x12&\n" +
 	"\x0edirectory_path\x18\xbe\x01 \x01(\tR\rdirectoryPath\x123\n" +
 	"\x15is_contested_deletion\x18\xbf\x01 \x01(\bR\x13isContestedDeletion\x12)\n" +
-	"\x10must_be_reported\x18\xc0\x01 \x01(\bR\x0emustBeReported\",\n" +
+	"\x10must_be_reported\x18\xc0\x01 \x01(\bR\x0emustBeReported\x12,\n" +
+	"\tcoauthors\x18\xc8\x01 \x03(\v2\r.leasefs.UserR\tcoauthors\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x00\x12\n" +
@@ -7498,57 +7517,58 @@ var file_hub_proto_depIdxs = []int32{
 	44,  // 118: leasefs.Mutation.shared_set:type_name -> leasefs.SharedSet
 	89,  // 119: leasefs.Mutation.removed_permissions:type_name -> leasefs.Inode
 	79,  // 120: leasefs.Mutation.document_root:type_name -> leasefs.Key
-	79,  // 121: leasefs.SharedSet.key:type_name -> leasefs.Key
-	89,  // 122: leasefs.PathLimits.directories:type_name -> leasefs.Inode
-	86,  // 123: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
-	86,  // 124: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
-	75,  // 125: leasefs.CommitResponse.omitted_xattrs:type_name -> leasefs.CommitResponse.OmittedXattrsEntry
-	50,  // 126: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
-	79,  // 127: leasefs.MoveVeto.key:type_name -> leasefs.Key
-	6,   // 128: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
-	86,  // 129: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
-	54,  // 130: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
-	86,  // 131: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
-	79,  // 132: leasefs.LookupRequest.key:type_name -> leasefs.Key
-	86,  // 133: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
-	79,  // 134: leasefs.LookupResponse.path:type_name -> leasefs.Key
-	79,  // 135: leasefs.ListRequest.directories:type_name -> leasefs.Key
-	59,  // 136: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
-	79,  // 137: leasefs.ListPage.start:type_name -> leasefs.Key
-	86,  // 138: leasefs.ListPage.entries:type_name -> leasefs.Entry
-	15,  // 139: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
-	85,  // 140: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 141: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	38,  // 142: leasefs.RemoveDirectoryRequest.unlinked_set:type_name -> leasefs.FileSet
-	15,  // 143: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
-	15,  // 144: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
-	85,  // 145: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
-	10,  // 146: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
-	86,  // 147: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
-	79,  // 148: leasefs.HistoryRequest.key:type_name -> leasefs.Key
-	86,  // 149: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
-	79,  // 150: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
-	91,  // 151: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
-	67,  // 152: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
-	79,  // 153: leasefs.Lock.key:type_name -> leasefs.Key
-	85,  // 154: leasefs.Lock.user:type_name -> leasefs.User
-	85,  // 155: leasefs.Lock.waiters:type_name -> leasefs.User
-	32,  // 156: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
-	91,  // 157: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
-	70,  // 158: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
-	79,  // 159: leasefs.Conflict.original:type_name -> leasefs.Key
-	79,  // 160: leasefs.Conflict.copy:type_name -> leasefs.Key
-	85,  // 161: leasefs.Conflict.user:type_name -> leasefs.User
-	2,   // 162: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
-	86,  // 163: leasefs.Conflict.original_head:type_name -> leasefs.Entry
-	86,  // 164: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
-	86,  // 165: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
-	88,  // 166: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
-	167, // [167:167] is the sub-list for method output_type
-	167, // [167:167] is the sub-list for method input_type
-	167, // [167:167] is the sub-list for extension type_name
-	167, // [167:167] is the sub-list for extension extendee
-	0,   // [0:167] is the sub-list for field type_name
+	85,  // 121: leasefs.Mutation.coauthors:type_name -> leasefs.User
+	79,  // 122: leasefs.SharedSet.key:type_name -> leasefs.Key
+	89,  // 123: leasefs.PathLimits.directories:type_name -> leasefs.Inode
+	86,  // 124: leasefs.ReplacedVersion.displaced:type_name -> leasefs.Entry
+	86,  // 125: leasefs.CommitResponse.entries:type_name -> leasefs.Entry
+	75,  // 126: leasefs.CommitResponse.omitted_xattrs:type_name -> leasefs.CommitResponse.OmittedXattrsEntry
+	50,  // 127: leasefs.WatchRequest.vetoes:type_name -> leasefs.MoveVeto
+	79,  // 128: leasefs.MoveVeto.key:type_name -> leasefs.Key
+	6,   // 129: leasefs.MoveVeto.refusal:type_name -> leasefs.Refusal
+	86,  // 130: leasefs.WatchResponse.entries:type_name -> leasefs.Entry
+	54,  // 131: leasefs.FollowResponse.changes:type_name -> leasefs.ShardChanges
+	86,  // 132: leasefs.ShardChanges.entries:type_name -> leasefs.Entry
+	79,  // 133: leasefs.LookupRequest.key:type_name -> leasefs.Key
+	86,  // 134: leasefs.LookupResponse.entry:type_name -> leasefs.Entry
+	79,  // 135: leasefs.LookupResponse.path:type_name -> leasefs.Key
+	79,  // 136: leasefs.ListRequest.directories:type_name -> leasefs.Key
+	59,  // 137: leasefs.ListResponse.pages:type_name -> leasefs.ListPage
+	79,  // 138: leasefs.ListPage.start:type_name -> leasefs.Key
+	86,  // 139: leasefs.ListPage.entries:type_name -> leasefs.Entry
+	15,  // 140: leasefs.RemoveDirectoryRequest.name:type_name -> leasefs.LeaseRef
+	85,  // 141: leasefs.RemoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 142: leasefs.RemoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	38,  // 143: leasefs.RemoveDirectoryRequest.unlinked_set:type_name -> leasefs.FileSet
+	15,  // 144: leasefs.MoveDirectoryRequest.source:type_name -> leasefs.LeaseRef
+	15,  // 145: leasefs.MoveDirectoryRequest.destination:type_name -> leasefs.LeaseRef
+	85,  // 146: leasefs.MoveDirectoryRequest.user:type_name -> leasefs.User
+	10,  // 147: leasefs.MoveDirectoryRequest.deadline:type_name -> leasefs.HubClock
+	86,  // 148: leasefs.DirectoryResponse.entries:type_name -> leasefs.Entry
+	79,  // 149: leasefs.HistoryRequest.key:type_name -> leasefs.Key
+	86,  // 150: leasefs.HistoryResponse.versions:type_name -> leasefs.Entry
+	79,  // 151: leasefs.ListLocksRequest.key:type_name -> leasefs.Key
+	91,  // 152: leasefs.ListLocksRequest.filter:type_name -> leasefs.ListFilter
+	67,  // 153: leasefs.ListLocksResponse.locks:type_name -> leasefs.Lock
+	79,  // 154: leasefs.Lock.key:type_name -> leasefs.Key
+	85,  // 155: leasefs.Lock.user:type_name -> leasefs.User
+	85,  // 156: leasefs.Lock.waiters:type_name -> leasefs.User
+	32,  // 157: leasefs.Lock.progress:type_name -> leasefs.RecallProgress
+	91,  // 158: leasefs.ListConflictsRequest.filter:type_name -> leasefs.ListFilter
+	70,  // 159: leasefs.ListConflictsResponse.conflicts:type_name -> leasefs.Conflict
+	79,  // 160: leasefs.Conflict.original:type_name -> leasefs.Key
+	79,  // 161: leasefs.Conflict.copy:type_name -> leasefs.Key
+	85,  // 162: leasefs.Conflict.user:type_name -> leasefs.User
+	2,   // 163: leasefs.Conflict.cause:type_name -> leasefs.Conflict.Cause
+	86,  // 164: leasefs.Conflict.original_head:type_name -> leasefs.Entry
+	86,  // 165: leasefs.Conflict.copy_head:type_name -> leasefs.Entry
+	86,  // 166: leasefs.Conflict.unmatched_heads:type_name -> leasefs.Entry
+	88,  // 167: leasefs.ReportUsageRequest.bases:type_name -> leasefs.Content
+	168, // [168:168] is the sub-list for method output_type
+	168, // [168:168] is the sub-list for method input_type
+	168, // [168:168] is the sub-list for extension type_name
+	168, // [168:168] is the sub-list for extension extendee
+	0,   // [0:168] is the sub-list for field type_name
 }
 
 func init() { file_hub_proto_init() }

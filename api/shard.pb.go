@@ -1217,6 +1217,7 @@ type TransactionDecision struct {
 	Directory     *Inode                 `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"` // the directory that is moved or removed
 	Participants  []uint32               `protobuf:"varint,4,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	ChangesParent bool                   `protobuf:"varint,5,opt,name=changes_parent,json=changesParent,proto3" json:"changes_parent,omitempty"`
+	CommitTime    int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // of its versions in every shard; not below the time of any of its prepares
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1287,13 @@ func (x *TransactionDecision) GetChangesParent() bool {
 	return false
 }
 
+func (x *TransactionDecision) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
 // StagedSave is a save in parts, in the shard of its lease key.
 type StagedSave struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1297,6 +1305,7 @@ type StagedSave struct {
 	Requester            *Requester             `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`                                                    // set by the decision
 	RevocationCursors    []uint64               `protobuf:"varint,7,rep,packed,name=revocation_cursors,json=revocationCursors,proto3" json:"revocation_cursors,omitempty"`   // likewise
 	User                 *User                  `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`                                                              // of the first mutation
+	DecisionTime         int64                  `protobuf:"varint,9,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1385,6 +1394,13 @@ func (x *StagedSave) GetUser() *User {
 		return x.User
 	}
 	return nil
+}
+
+func (x *StagedSave) GetDecisionTime() int64 {
+	if x != nil {
+		return x.DecisionTime
+	}
+	return 0
 }
 
 // SaveStep begins or ends a decided save in one shard. It has no effect after the end of that save there.
@@ -2740,13 +2756,15 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\v2\x16.leasefs.CommitRequestH\x00R\x06commit\x12L\n" +
 	"\x10remove_directory\x18\v \x01(\v2\x1f.leasefs.RemoveDirectoryRequestH\x00R\x0fremoveDirectory\x12F\n" +
 	"\x0emove_directory\x18\f \x01(\v2\x1d.leasefs.MoveDirectoryRequestH\x00R\rmoveDirectoryB\x06\n" +
-	"\x04work\"\xd3\x01\n" +
+	"\x04work\"\xf4\x01\n" +
 	"\x13TransactionDecision\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12,\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x0e.leasefs.InodeR\tdirectory\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12%\n" +
-	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\"\xbe\x02\n" +
+	"\x0echanges_parent\x18\x05 \x01(\bR\rchangesParent\x12\x1f\n" +
+	"\vcommit_time\x18\x06 \x01(\x03R\n" +
+	"commitTime\"\xe3\x02\n" +
 	"\n" +
 	"StagedSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12)\n" +
@@ -2758,7 +2776,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x15collection_generation\x18\x05 \x01(\x04R\x14collectionGeneration\x120\n" +
 	"\trequester\x18\x06 \x01(\v2\x12.leasefs.RequesterR\trequester\x12-\n" +
 	"\x12revocation_cursors\x18\a \x03(\x04R\x11revocationCursors\x12!\n" +
-	"\x04user\x18\b \x01(\v2\r.leasefs.UserR\x04user\"\xb2\x01\n" +
+	"\x04user\x18\b \x01(\v2\r.leasefs.UserR\x04user\x12#\n" +
+	"\rdecision_time\x18\t \x01(\x03R\fdecisionTime\"\xb2\x01\n" +
 	"\bSaveStep\x12'\n" +
 	"\x04save\x18\x01 \x01(\v2\x13.leasefs.StagedSaveR\x04save\x12#\n" +
 	"\rdirectory_ids\x18\x02 \x03(\tR\fdirectoryIds\x12\x15\n" +

@@ -717,19 +717,20 @@ type Entry struct {
 	// conflict name; see namespace.DeriveDirectoryID.
 	DirectoryGeneration uint64 `protobuf:"varint,7,opt,name=directory_generation,json=directoryGeneration,proto3" json:"directory_generation,omitempty"`
 	// Set while the head is a conflict copy written by the hub. No directory lease covers such a name.
-	ConflictId         string `protobuf:"bytes,8,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
-	Hidden             bool   `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"` // an applied conflict copy: readable by name, absent from listings
-	Fence              uint64 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
-	CommitTime         int64  `protobuf:"varint,11,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	SaveTime           int64  `protobuf:"varint,12,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`                               // when the edge acknowledged this version
-	User               *User  `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`                                                        // who made this version
-	FirstPosition      uint64 `protobuf:"varint,14,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`                // of a version that was resent after a restore: its position in the hub that first had it
-	Client             uint64 `protobuf:"fixed64,15,opt,name=client,proto3" json:"client,omitempty"`                                                  // see Mutation.client
-	RenamedTo          *Key   `protobuf:"bytes,70,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"`                             // a deletion that is one half of a rename: the new name, as it is spelled
-	Expired            bool   `protobuf:"varint,71,opt,name=expired,proto3" json:"expired,omitempty"`                                                 // retention has removed the version: its inode has no content, and no extended attribute but the ACL
-	Recovered          bool   `protobuf:"varint,72,opt,name=recovered,proto3" json:"recovered,omitempty"`                                             // a save that was interrupted or failed, and that only its listed copy shows
-	RemovedPermissions *Inode `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // only filers of format version 5 set and read it
-	IsEditedCopy       bool   `protobuf:"varint,111,opt,name=is_edited_copy,json=isEditedCopy,proto3" json:"is_edited_copy,omitempty"`                // a later version of an unresolved conflict copy, which has no conflict_id
+	ConflictId         string  `protobuf:"bytes,8,opt,name=conflict_id,json=conflictId,proto3" json:"conflict_id,omitempty"`
+	Hidden             bool    `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"` // an applied conflict copy: readable by name, absent from listings
+	Fence              uint64  `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	CommitTime         int64   `protobuf:"varint,11,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	SaveTime           int64   `protobuf:"varint,12,opt,name=save_time,json=saveTime,proto3" json:"save_time,omitempty"`                               // when the edge acknowledged this version
+	User               *User   `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`                                                        // who made this version
+	FirstPosition      uint64  `protobuf:"varint,14,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`                // of a version that was resent after a restore: its position in the hub that first had it
+	Client             uint64  `protobuf:"fixed64,15,opt,name=client,proto3" json:"client,omitempty"`                                                  // see Mutation.client
+	RenamedTo          *Key    `protobuf:"bytes,70,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"`                             // a deletion that is one half of a rename: the new name, as it is spelled
+	Expired            bool    `protobuf:"varint,71,opt,name=expired,proto3" json:"expired,omitempty"`                                                 // retention has removed the version: its inode has no content, and no extended attribute but the ACL
+	Recovered          bool    `protobuf:"varint,72,opt,name=recovered,proto3" json:"recovered,omitempty"`                                             // a save that was interrupted or failed, and that only its listed copy shows
+	RemovedPermissions *Inode  `protobuf:"bytes,110,opt,name=removed_permissions,json=removedPermissions,proto3" json:"removed_permissions,omitempty"` // only filers of format version 5 set and read it
+	IsEditedCopy       bool    `protobuf:"varint,111,opt,name=is_edited_copy,json=isEditedCopy,proto3" json:"is_edited_copy,omitempty"`                // a later version of an unresolved conflict copy, which has no conflict_id
+	Coauthors          []*User `protobuf:"bytes,200,rep,name=coauthors,proto3" json:"coauthors,omitempty"`                                             // see Mutation
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -904,6 +905,13 @@ func (x *Entry) GetIsEditedCopy() bool {
 	return false
 }
 
+func (x *Entry) GetCoauthors() []*User {
+	if x != nil {
+		return x.Coauthors
+	}
+	return nil
+}
+
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -973,7 +981,7 @@ const file_types_proto_rawDesc = "" +
 	"is_arrival\x18\x03 \x01(\bR\tisArrival\x12\x1b\n" +
 	"\tis_backup\x18\x04 \x01(\bR\bisBackup\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x124\n" +
-	"\x16temporary_directory_id\x18\a \x01(\tR\x14temporaryDirectoryId\"\xbb\x05\n" +
+	"\x16temporary_directory_id\x18\a \x01(\tR\x14temporaryDirectoryId\"\xe9\x05\n" +
 	"\x05Entry\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.leasefs.InodeR\x05inode\x12\x1d\n" +
@@ -999,7 +1007,8 @@ const file_types_proto_rawDesc = "" +
 	"\aexpired\x18G \x01(\bR\aexpired\x12\x1c\n" +
 	"\trecovered\x18H \x01(\bR\trecovered\x12?\n" +
 	"\x13removed_permissions\x18n \x01(\v2\x0e.leasefs.InodeR\x12removedPermissions\x12$\n" +
-	"\x0eis_edited_copy\x18o \x01(\bR\fisEditedCopy*Q\n" +
+	"\x0eis_edited_copy\x18o \x01(\bR\fisEditedCopy\x12,\n" +
+	"\tcoauthors\x18\xc8\x01 \x03(\v2\r.leasefs.UserR\tcoauthors*Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_FILE\x10\x01\x12\x12\n" +
@@ -1047,11 +1056,12 @@ var file_types_proto_depIdxs = []int32{
 	2,  // 11: leasefs.Entry.user:type_name -> leasefs.User
 	1,  // 12: leasefs.Entry.renamed_to:type_name -> leasefs.Key
 	4,  // 13: leasefs.Entry.removed_permissions:type_name -> leasefs.Inode
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 14: leasefs.Entry.coauthors:type_name -> leasefs.User
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
