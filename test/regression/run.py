@@ -117,22 +117,25 @@ def main() -> int:
     os.environ.setdefault("SMB_GUEST", str(PROJECT_DIRECTORY / ".tools" / "smb-guest"))
     os.environ["PATH"] += f"{os.pathsep}{PROJECT_DIRECTORY / '.tools' / 'bin'}"
     admission = Admission()
+    failure_reports: list[str] = []
 
     def report_script(name: str) -> str:
         with admission.admit_script():
             log_path, start = log_directory / f"{name.replace('/', '-')}.log", time.monotonic()
             status = run_script(name, ["--control"] if options.control else [], log_path)
         verdict = get_verdict(status, name in expected_failures and not options.control)
-        details = describe_failure(log_path) if verdict.startswith("FAIL") else []
-        print("\n".join([f"{verdict:16} {name} ({time.monotonic() - start:.0f} s)", *details]) + "\n", end="", flush=True)
+        line = f"{verdict:16} {name} ({time.monotonic() - start:.0f} s)"
+        print(line + "\n", end="", flush=True)
+        if verdict.startswith("FAIL"):
+            failure_reports.append("\n".join([line, *describe_failure(log_path), line]))
         return verdict
 
     names.sort(key=lambda name: zlib.crc32(name.encode()))  # Scripts with similar names have similar loads.
     with ThreadPoolExecutor(options.jobs) as executor:
         verdicts = list(executor.map(report_script, names))
-    failure_count = sum(verdict.startswith("FAIL") for verdict in verdicts)
-    if failure_count:
-        print(f"The logs are in {log_directory}")
+    failure_count = len(failure_reports)
+    if failure_count:  # The reports come last, because continuous integration may keep only the end of the output.
+        print(*failure_reports, f"The logs are in {log_directory}", sep="\n")
     else:
         shutil.rmtree(log_directory)
     print(f"Known bugs: {verdicts.count(KNOWN_BUG)} showed, {verdicts.count(KNOWN_BUG_ABSENT)} did not")
