@@ -261,6 +261,32 @@ func TestReaderDoesNotWaitForCacheWrites(t *testing.T) {
 	})
 }
 
+func TestHandOffDoesNotWaitForTheCacheWritesOfOtherTransfers(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		other, data, disk := newMachine(t, hub, 0), generateBytes(1, 3<<20), blockedDisk{&faultyDisk{MemFS: vfs.NewMem()}, make(chan struct{})}
+		largeRoot, root := uploadBytes(t, other, generateBytes(2, 40<<20)), uploadBytes(t, other, data)
+		store := must(Open(Config{Directory: "/data", Packs: hub, FS: disk}))
+		defer store.Close()
+		defer close(disk.unblocked)
+		store.Prefetch(largeRoot, content.UrgencyIdle)
+		time.Sleep(time.Minute)
+		require.Less(t, hub.bytesDown.Load(), int64(largeRoot.Size), "the prefetch waits for the disk")
+
+		requireDraft(t, store, content.NewDraft(root), data)
+		for round := range 2 { // the bases of the deltas are downloaded chunks, then uploaded ones
+			for offset := round; offset < len(data)/2; offset += 8 << 10 {
+				data[offset]++
+			}
+			hub.bytesUp.Store(0)
+			root = must(store.Upload(stageBytes(t, store, data), nil))
+			require.Less(t, hub.bytesUp.Load(), int64(len(data)/10), "round %d", round)
+		}
+		requireDraft(t, other, content.NewDraft(root), data)
+		hub.cut()
+		requireDraft(t, store, content.NewDraft(root), data)
+	})
+}
+
 func TestReorderedReadsOfAnSMBClientAreOnePass(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		const requestCount, requestSize = 8, 1 << 20

@@ -234,6 +234,9 @@ func uploadDraft(t require.TestingT, store content.Store, draft *api.Draft) *api
 	require.NoError(t, err)
 	require.Zero(t, transfer.RemainingBytes.Load())
 	require.Less(t, proto.Size(root), 2200)
+	if m, isMachine := store.(*machine); isMachine {
+		m.fetcher.FlushCache()
+	}
 	return root
 }
 

@@ -357,9 +357,20 @@ func (c *Cache) addToIndex(slab uint32, indexed entry, usage location) {
 	usage.slab, usage.offset, usage.size = slab, indexed.Offset, indexed.Size
 	c.locations[indexed.Prefix] = usage
 	c.extendSyncRangeLocked(slab, indexed.Offset+indexed.Size)
-	for _, feature := range indexed.Sketch {
+	c.addFeaturesLocked(indexed.Prefix, indexed.Sketch)
+}
+
+// AddFeatures makes FindSimilar return the hash prefix of a chunk that is about to be put.
+func (c *Cache) AddFeatures(prefix uint64, sketch chunk.Sketch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addFeaturesLocked(prefix, sketch)
+}
+
+func (c *Cache) addFeaturesLocked(prefix uint64, sketch chunk.Sketch) {
+	for _, feature := range sketch {
 		if feature != 0 {
-			c.features[feature] = indexed.Prefix
+			c.features[feature] = prefix
 		}
 	}
 	for feature := range c.features { // random replacement

@@ -1,58 +1,76 @@
 package fetch
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
 	"leasefs/internal/core/chunk"
+	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/filestore/cache"
+	"leasefs/internal/edge/filestore/limiter"
 	"leasefs/internal/edge/filestore/task"
 )
 
 const (
-	maxUnwrittenChunkCount  = 256 // about 20 MB, and at most 64 MiB
-	maxUnwrittenReaderCount = 4   // the cache counts no more uses
+	minUnwrittenChunkCost   = 64 << 10 // limits the count of small chunks
+	maxUnwrittenChunkCount  = limiter.PoolCount * limiter.MinPoolSize / minUnwrittenChunkCost
+	maxUnwrittenReaderCount = 4 // the cache counts no more uses
 )
 
-// cacheWriter moves downloaded chunks to the cache, and serves them until then, so that a reader waits
-// neither for a busy disk nor for an eviction.
+// cacheWriter moves downloaded and uploaded chunks to the cache, and serves them until then, so that a transfer waits
+// neither for a busy disk nor for an eviction. Its memory is divided by priority: a transfer that outruns the disk
+// delays no smaller or more urgent one.
 type cacheWriter struct {
 	fetcher *Fetcher
+	limiter *limiter.Limiter
 	queue   chan func()
 
 	mutex     sync.Mutex
-	unwritten map[chunk.Hash]*unwrittenChunk
+	unwritten map[uint64]*unwrittenChunk // by hash prefix
 }
 
 type unwrittenChunk struct {
-	data    []byte
+	ref     *api.ChunkRef
+	data    []byte // verified
+	sketch  chunk.Sketch
+	release func() // follows the last use of data
 	readers []cache.Reader
 }
 
 func newCacheWriter(f *Fetcher) *cacheWriter {
-	w := &cacheWriter{fetcher: f, queue: make(chan func(), maxUnwrittenChunkCount), unwritten: map[chunk.Hash]*unwrittenChunk{}}
+	w := &cacheWriter{
+		fetcher: f, limiter: limiter.New(f.config.Tasks, func() uint64 { return limiter.MinPoolSize }),
+		queue: make(chan func(), maxUnwrittenChunkCount), unwritten: map[uint64]*unwrittenChunk{},
+	}
 	f.config.Tasks.Go(func() { task.DrainQueue(f.config.Tasks, w.queue, func(step func()) { step() }) })
 	return w
 }
 
-// put blocks only while the queue is full. arrived has verified data.
-func (w *cacheWriter) put(arrived *download) {
-	ref, data := arrived.ref, arrived.data
-	arrived.referenceCount.Add(1)
-	hash, added := chunk.Hash(ref.Hash), &unwrittenChunk{data: data}
+// put blocks only while the memory for the result of getPriority is full.
+func (w *cacheWriter) put(added *unwrittenChunk, getPriority packstore.PriorityFunc) {
+	prefix, chunkCache := chunk.GetPrefix(added.ref.Hash), w.fetcher.config.Cache
 	w.mutex.Lock()
-	w.unwritten[hash] = added
+	w.unwritten[prefix] = added
 	w.mutex.Unlock()
+	chunkCache.AddFeatures(prefix, added.sketch)
+	granted, err := w.limiter.Acquire(max(uint64(len(added.data)), minUnwrittenChunkCost), getPriority)
+	if err != nil {
+		return // the store has closed
+	}
 	w.enqueue(func() {
-		w.fetcher.PutLocal(ref, data, chunk.ComputeSketch(data), cache.NoReader)
+		defer granted.Release()
+		w.fetcher.PutLocal(added.ref, added.data, added.sketch)
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		delete(w.unwritten, hash)
-		arrived.release()
+		if w.unwritten[prefix] == added {
+			delete(w.unwritten, prefix)
+		}
+		added.release()
 		for _, reader := range added.readers {
-			w.fetcher.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
+			chunkCache.MarkUsed(prefix, reader)
 		}
 	})
 }
@@ -64,26 +82,33 @@ func (w *cacheWriter) enqueue(step func()) {
 	}
 }
 
-// contains reports whether a chunk is not yet cached, and counts a use by reader. A chunk leaves
+// contains reports whether the chunk with a hash prefix is not yet cached, and counts a use by reader. A chunk leaves
 // the writer after it has entered the cache, so callers ask the cache second.
-func (w *cacheWriter) contains(ref *api.ChunkRef, reader cache.Reader) bool {
+func (w *cacheWriter) contains(prefix uint64, reader cache.Reader) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.findLocked(ref, reader) != nil
+	return w.findLocked(prefix, reader) != nil
 }
 
-// read is contains that returns a copy of the chunk's bytes, or nil. See copyChunk for buffer.
-func (w *cacheWriter) read(ref *api.ChunkRef, reader cache.Reader, buffer *cache.Buffer) []byte {
+// read is contains that returns a copy of the chunk's reference, as the cache would store it, or nil. With needsData it
+// also returns a copy of the bytes. See copyChunk for buffer.
+func (w *cacheWriter) read(prefix uint64, reader cache.Reader, buffer *cache.Buffer, needsData bool) (ref *api.ChunkRef, data []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if found := w.findLocked(ref, reader); found != nil {
-		return copyChunk(found.data, buffer)
+	found := w.findLocked(prefix, reader)
+	if found == nil {
+		return nil, nil
 	}
-	return nil
+	if needsData {
+		data = copyChunk(found.data, buffer)
+	}
+	return &api.ChunkRef{
+		Hash: bytes.Clone(found.ref.Hash), Length: uint64(len(found.data)), PackId: found.ref.PackId, Similar: slices.Clone(found.ref.Similar),
+	}, data
 }
 
-func (w *cacheWriter) findLocked(ref *api.ChunkRef, reader cache.Reader) *unwrittenChunk {
-	found := w.unwritten[chunk.Hash(ref.Hash)]
+func (w *cacheWriter) findLocked(prefix uint64, reader cache.Reader) *unwrittenChunk {
+	found := w.unwritten[prefix]
 	if found != nil && reader != cache.NoReader && len(found.readers) < maxUnwrittenReaderCount && !slices.Contains(found.readers, reader) {
 		found.readers = append(found.readers, reader)
 	}

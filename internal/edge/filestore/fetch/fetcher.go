@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/core/bufferpool"
@@ -98,21 +99,37 @@ func (f *Fetcher) NewReader() cache.Reader {
 	return cache.FirstReader + cache.Reader(f.readerCount.Add(1))
 }
 
-// FlushCache returns when the chunks that have arrived are in the cache, or the store closes.
+// FlushCache returns when the chunks that have been transferred are in the cache, or the store closes.
 func (f *Fetcher) FlushCache() { f.writer.flush() }
 
 // IsLocal reports whether ref can be read without a download.
 func (f *Fetcher) IsLocal(ref *api.ChunkRef) bool {
-	return chunk.IsHole(ref) || f.writer.contains(ref, cache.NoReader) ||
-		f.config.Cache.Contains(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
+	return chunk.IsHole(ref) || f.isCached(chunk.GetPrefix(ref.Hash)) || f.overflow.Contains(chunk.Hash(ref.Hash))
+}
+
+func (f *Fetcher) isCached(prefix uint64) bool {
+	return f.writer.contains(prefix, cache.NoReader) || f.config.Cache.Contains(prefix)
+}
+
+// GetCachedRef is cache.Cache.GetRef, including the chunks that wait for the disk.
+func (f *Fetcher) GetCachedRef(prefix uint64, reader cache.Reader) *api.ChunkRef {
+	if ref, _ := f.writer.read(prefix, reader, nil, false); ref != nil {
+		return ref
+	}
+	return f.config.Cache.GetRef(prefix, reader)
+}
+
+// GetCached is cache.Cache.Get, including the chunks that wait for the disk.
+func (f *Fetcher) GetCached(prefix uint64, reader cache.Reader, buffer *cache.Buffer) (*api.ChunkRef, []byte) {
+	if ref, data := f.writer.read(prefix, reader, buffer, true); ref != nil {
+		return ref, data
+	}
+	return f.config.Cache.Get(prefix, reader, buffer)
 }
 
 // GetLocal returns a copy of the bytes of ref, in buffer unless that is nil, or nil.
 func (f *Fetcher) GetLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache.Buffer) []byte {
-	if data := f.writer.read(ref, reader, buffer); data != nil {
-		return data
-	}
-	if found, data := f.config.Cache.Get(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
+	if found, data := f.GetCached(chunk.GetPrefix(ref.Hash), reader, buffer); found != nil && bytes.Equal(found.Hash, ref.Hash) {
 		return data
 	}
 	if data, isFound := f.overflow.Get(chunk.Hash(ref.Hash)); isFound {
@@ -122,14 +139,20 @@ func (f *Fetcher) GetLocal(ref *api.ChunkRef, reader cache.Reader, buffer *cache
 }
 
 func (f *Fetcher) markUsed(ref *api.ChunkRef, reader cache.Reader) {
-	if !f.writer.contains(ref, reader) {
-		f.config.Cache.MarkUsed(chunk.GetPrefix(ref.Hash), reader)
+	if prefix := chunk.GetPrefix(ref.Hash); !f.writer.contains(prefix, reader) {
+		f.config.Cache.MarkUsed(prefix, reader)
 	}
 }
 
-// PutLocal keeps a copy of a verified chunk that is durable at ref.
-func (f *Fetcher) PutLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, reader cache.Reader) {
-	if err := f.config.Cache.Put(ref, data, sketch, reader); err != nil {
+// PutUploaded is PutLocal that waits for the disk only if transfers of the same priority outrun it.
+func (f *Fetcher) PutUploaded(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, getPriority packstore.PriorityFunc) {
+	ref, data = proto.CloneOf(ref), bufferpool.Clone(data)
+	f.writer.put(&unwrittenChunk{ref: ref, data: data, sketch: sketch, release: func() { bufferpool.Put(data) }, readers: []cache.Reader{cache.Uploader}}, getPriority)
+}
+
+// PutLocal writes a copy of a verified chunk that is durable at ref.
+func (f *Fetcher) PutLocal(ref *api.ChunkRef, data []byte, sketch chunk.Sketch) {
+	if err := f.config.Cache.Put(ref, data, sketch, cache.NoReader); err != nil {
 		f.config.Logger.Debug("cannot cache a chunk on disk", "error", err)
 		f.overflow.Add(chunk.Hash(ref.Hash), bytes.Clone(data))
 	}
@@ -143,8 +166,8 @@ func (f *Fetcher) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
 			continue
 		}
 		if data, err := chunk.Decode(chunks[index], nil); err == nil {
-			f.PutLocal(ref, data, chunk.ComputeSketch(data), cache.NoReader)
-			bufferpool.Put(data)
+			f.writer.put(&unwrittenChunk{ref: ref, data: data, sketch: chunk.ComputeSketch(data), release: func() { bufferpool.Put(data) }},
+				func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} })
 		}
 	}
 }
@@ -252,7 +275,7 @@ func (f *Fetcher) startLocked(refs []*api.ChunkRef, owner *demand, isIndex bool,
 
 // estimateCost returns the bytes that the download of ref is expected to put on the link.
 func (f *Fetcher) estimateCost(ref *api.ChunkRef) uint64 {
-	if slices.ContainsFunc(ref.Similar, f.config.Cache.Contains) {
+	if slices.ContainsFunc(ref.Similar, f.isCached) {
 		return EstimateSize(ref) / deltaCostDivisor
 	}
 	return EstimateSize(ref)
@@ -325,7 +348,7 @@ func (f *Fetcher) readFromHub(downloads []*download, acceptsDeltas bool) ([]*dow
 	for index, next := range downloads {
 		requests[index] = &api.ChunkRequest{Chunk: &api.ChunkRef{Hash: next.ref.Hash, Length: next.ref.Length, PackId: next.ref.PackId}}
 		for _, prefix := range next.ref.Similar {
-			if base := f.config.Cache.GetRef(prefix, cache.NoReader); base != nil && acceptsDeltas {
+			if base := f.GetCachedRef(prefix, cache.NoReader); base != nil && acceptsDeltas {
 				base.Similar = nil
 				requests[index].Bases = append(requests[index].Bases, base)
 			}
@@ -369,7 +392,8 @@ func (f *Fetcher) decode(request *api.ChunkRequest, encoded *api.EncodedChunk) (
 // finish makes data local before it removes the download, so that no reader finds the chunk in neither place.
 func (f *Fetcher) finish(ended *download, data []byte) {
 	if ended.data = data; data != nil {
-		f.writer.put(ended)
+		ended.referenceCount.Add(1)
+		f.writer.put(&unwrittenChunk{ref: ended.ref, data: data, sketch: chunk.ComputeSketch(data), release: ended.release}, ended.batch.getPriority)
 	}
 	f.mutex.Lock()
 	f.removeLocked(ended)

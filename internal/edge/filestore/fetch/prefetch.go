@@ -150,7 +150,7 @@ func (p *Prefetcher) newStreamLocked(root *api.Content, urgency content.Urgency)
 func (p *prefetch) run() {
 	fetcher, owner := p.stream.fetcher, p.stream.demand
 	runErr := cmp.Or(p.stream.run(), fetcher.waitForBatches(owner))
-	fetcher.writer.flush()
+	fetcher.FlushCache()
 	p.requestedBytes, p.err = fetcher.getOutcome(owner)
 	p.err = cmp.Or(runErr, p.err)
 }

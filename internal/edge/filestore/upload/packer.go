@@ -219,7 +219,7 @@ func (p *packer) send(sealed *pack) error {
 	p.failedRoundCount.Store(0)
 	for _, next := range sealed.chunks {
 		p.sentBytes.Add(uint64(len(next.encoded.Data)))
-		p.config.Fetcher.PutLocal(next.ref, next.data, next.sketch, cache.Uploader)
+		p.config.Fetcher.PutUploaded(next.ref, next.data, next.sketch, sealed.priority.get)
 	}
 	return nil
 }
@@ -283,7 +283,7 @@ func (p *packer) isInFlight(hash chunk.Hash) bool {
 
 // findStored returns the location of the chunk with hash if it is cached, and so durable at the hub.
 func (p *packer) findStored(hash chunk.Hash) *api.ChunkRef {
-	if ref := p.config.Cache.GetRef(chunk.GetPrefix(hash[:]), cache.Uploader); ref != nil && chunk.Hash(ref.Hash) == hash {
+	if ref := p.config.Fetcher.GetCachedRef(chunk.GetPrefix(hash[:]), cache.Uploader); ref != nil && chunk.Hash(ref.Hash) == hash {
 		return ref
 	}
 	return nil

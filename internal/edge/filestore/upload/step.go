@@ -134,7 +134,6 @@ func (u *upload) splitItems(buffer []byte, mayContinue bool) ([]*stepChunk, erro
 		if err := u.config.Reader.ReadExtents(data, u.view.ResolveRange(item.start, item.end), u.view.Base, u.lineageID, u.consumer); err != nil {
 			return nil, err
 		}
-		u.config.Fetcher.FlushCache() // equal chunks and the bases of deltas are found only in the cache
 		for len(data) > 0 {
 			u.packer.workerSlots <- struct{}{}
 			length := chunk.FindBoundary(data)
@@ -174,7 +173,7 @@ func (u *upload) prepare(next *stepChunk) {
 	}
 	if next.sketch = chunk.ComputeSketch(next.data); !u.transfer.IgnoreStored {
 		for _, prefix := range u.config.Cache.FindSimilar(next.sketch) {
-			if base, data := u.config.Cache.Get(prefix, cache.NoReader, nil); base != nil {
+			if base, data := u.config.Fetcher.GetCached(prefix, cache.NoReader, nil); base != nil {
 				base.Similar = nil
 				bases, baseData = append(bases, base), append(baseData, data)
 			}

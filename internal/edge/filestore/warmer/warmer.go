@@ -111,7 +111,7 @@ func (w *Warmer) copyChunks(refs []*api.ChunkRef) (hasCopied bool) {
 	startTime := time.Now()
 	for index, data := range w.config.Fetcher.ReadFromPartner(refs) {
 		if data != nil {
-			w.config.Fetcher.PutLocal(refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
+			w.config.Fetcher.PutLocal(refs[index], data, chunk.ComputeSketch(data))
 			bufferpool.Put(data)
 			hasCopied = true
 		}
@@ -142,7 +142,7 @@ func (w *Warmer) copyByPrefix(prefixes []uint64) (shouldContinue bool) {
 		}
 		for index, data := range response.Chunks {
 			if hash := sha256.Sum256(data); len(data) <= chunk.MaxSize && slices.Equal(hash[:], response.Refs[index].GetHash()) {
-				w.config.Fetcher.PutLocal(response.Refs[index], data, chunk.ComputeSketch(data), cache.NoReader)
+				w.config.Fetcher.PutLocal(response.Refs[index], data, chunk.ComputeSketch(data))
 			}
 			bufferpool.Put(data)
 		}
