@@ -193,17 +193,19 @@ func (x *CallBatch) GetParts() []*CallPart {
 
 // CallPart is a whole request, or a part of a response.
 type CallPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Method        string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"` // request: the full gRPC name
-	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	HasMore       bool                   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`       // response: a later part continues the payload
-	ErrorCode     uint32                 `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // response: a gRPC status
-	ErrorMessage  string                 `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	Lane          CallPart_Lane          `protobuf:"varint,7,opt,name=lane,proto3,enum=leasefs.CallPart_Lane" json:"lane,omitempty"`
-	IsAbandoned   bool                   `protobuf:"varint,8,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"` // instead of a request: the caller no longer waits for the response to id, so the server drops it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Method             string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"` // request: the full gRPC name
+	Payload            []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	HasMore            bool                   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`       // response: a later part continues the payload
+	ErrorCode          uint32                 `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // response: a gRPC status
+	ErrorMessage       string                 `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	Lane               CallPart_Lane          `protobuf:"varint,7,opt,name=lane,proto3,enum=leasefs.CallPart_Lane" json:"lane,omitempty"`
+	IsAbandoned        bool                   `protobuf:"varint,8,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                       // instead of a request: the caller no longer waits for the response to id, so the server drops it
+	AcceptsCompression bool                   `protobuf:"varint,9,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`  // request
+	UncompressedLength uint32                 `protobuf:"varint,10,opt,name=uncompressed_length,json=uncompressedLength,proto3" json:"uncompressed_length,omitempty"` // the first part of a response; if set, the payloads of its parts form one zstd frame
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CallPart) Reset() {
@@ -292,6 +294,20 @@ func (x *CallPart) GetIsAbandoned() bool {
 	return false
 }
 
+func (x *CallPart) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
+func (x *CallPart) GetUncompressedLength() uint32 {
+	if x != nil {
+		return x.UncompressedLength
+	}
+	return 0
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
@@ -307,7 +323,7 @@ const file_transport_proto_rawDesc = "" +
 	"\tlost_node\x18\f \x01(\tR\blostNode\x12\x16\n" +
 	"\x06region\x18\r \x01(\tR\x06region\"4\n" +
 	"\tCallBatch\x12'\n" +
-	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\xac\x02\n" +
+	"\x05parts\x18\x01 \x03(\v2\x11.leasefs.CallPartR\x05parts\"\x8e\x03\n" +
 	"\bCallPart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
@@ -317,7 +333,10 @@ const file_transport_proto_rawDesc = "" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\x12*\n" +
 	"\x04lane\x18\a \x01(\x0e2\x16.leasefs.CallPart.LaneR\x04lane\x12!\n" +
-	"\fis_abandoned\x18\b \x01(\bR\visAbandoned\"0\n" +
+	"\fis_abandoned\x18\b \x01(\bR\visAbandoned\x12/\n" +
+	"\x13accepts_compression\x18\t \x01(\bR\x12acceptsCompression\x12/\n" +
+	"\x13uncompressed_length\x18\n" +
+	" \x01(\rR\x12uncompressedLength\"0\n" +
 	"\x04Lane\x12\f\n" +
 	"\bORDINARY\x10\x00\x12\n" +
 	"\n" +
