@@ -43,7 +43,7 @@ func (n *Node) dispatchRequest(requester *api.Requester, request *api.HubRequest
 			ShardCount: n.config.ShardCount, LeaseTerm: int64(n.config.LeaseTerm), RegrantWait: int64(lease.ComputeRegrantWait(n.config.LeaseTerm)),
 		}}, nil
 	case *api.HubRequest_Heartbeat:
-		return &api.HubResponse{Heartbeat: n.renewals.renewSessions(requester, body.Heartbeat)}, nil
+		return &api.HubResponse{Heartbeat: n.serveHeartbeat(requester, body.Heartbeat)}, nil
 	case *api.HubRequest_Follow:
 		return &api.HubResponse{Follow: n.relay.Follow(requester, body.Follow)}, nil
 	case *api.HubRequest_List:

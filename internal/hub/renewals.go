@@ -9,6 +9,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/sched"
+	"leasefs/internal/hub/multiraft"
 	"leasefs/internal/hub/router"
 )
 
@@ -49,6 +50,20 @@ type pendingHeartbeat struct {
 	renewals        []*api.ShardRenewal
 	unansweredCount int
 	answered        sched.Cond
+}
+
+// serveHeartbeat blocks. A shard that has not answered is late while this node hears a majority of its replicas, even during an election.
+func (n *Node) serveHeartbeat(requester *api.Requester, request *api.HeartbeatRequest) *api.HeartbeatResponse {
+	response, isAnswered := n.renewals.renewSessions(requester, request), make([]bool, n.config.ShardCount)
+	for _, renewal := range response.Shards {
+		isAnswered[renewal.Shard] = true
+	}
+	for _, heartbeat := range request.Shards {
+		if !isAnswered[heartbeat.Shard] && n.host.Group(multiraft.GroupID(heartbeat.Shard)).HearsMajority() {
+			response.LateShards = append(response.LateShards, heartbeat.Shard)
+		}
+	}
+	return response
 }
 
 // renewSessions blocks. It leaves out the shards that fail, or do not answer within the request's wait.

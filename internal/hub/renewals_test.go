@@ -54,3 +54,26 @@ func TestSlowShardRenewsOnlyAHeartbeatThatWaits(t *testing.T) {
 		require.Len(t, leeds.mustCall(request).GetHeartbeat().GetShards(), testShardCount)
 	})
 }
+
+func TestShardIsLateOnlyWhileAMajorityOfItsNodesIsHeard(t *testing.T) {
+	for name, stopNode := range map[string]func(*testNode){"frozen": func(n *testNode) { n.process.Pause() }, "killed": (*testNode).crash} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(c *testCluster) {
+				leeds := c.addOffice("leeds")
+				sendHeartbeat := func() *api.HeartbeatResponse {
+					return leeds.sendTo(c.nodes[0], leeds.newHeartbeat(), 3*time.Second).GetHeartbeat()
+				}
+				require.Empty(t, sendHeartbeat().GetLateShards())
+				c.interceptForward = func(*testNode, *api.ForwardRequest, bool) { c.world.Sleep(2 * time.Second) }
+				response := sendHeartbeat()
+				require.NotEmpty(t, response.GetLateShards())
+				require.Len(t, response.GetLateShards(), testShardCount-len(response.GetShards()))
+
+				stopNode(c.nodes[1])
+				require.NotEmpty(t, sendHeartbeat().GetLateShards())
+				stopNode(c.nodes[2])
+				require.Empty(t, sendHeartbeat().GetLateShards())
+			})
+		})
+	}
+}

@@ -128,6 +128,7 @@ func (e *edge) start() error {
 		},
 		GetSalvageUnit: replay.GetSalvageUnit, GetSaveID: replay.GetSaveID,
 		Witness: keyringWitness{},
+		CPU:     processCPUMeter{},
 		Logger:  e.logger,
 	})
 	if err != nil {

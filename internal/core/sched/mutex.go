@@ -21,11 +21,14 @@ const (
 // A caller that finds the mutex free runs its coroutine itself, so that the combiner can continue it after a RunUnlocked.
 // Until the first contention, which a simulation never has, there are no coroutines. See journal/mutex-handover.md.
 //
+// Urgent sections have a queue of their own. The two queues take turns, so neither starves the other.
+//
 // It suits only an outermost lock, and no goroutine that is locked to its thread.
 type CombiningMutex struct {
-	queueMutex sync.Mutex
-	isLocked   bool
-	queue      []*waiter
+	queueMutex         sync.Mutex
+	isLocked           bool
+	isHolderUrgent     bool // changes only with the holder
+	queue, urgentQueue []*waiter
 
 	// The holder of the mutex owns these.
 	running     *coroutine // nil unless a coroutine is the holder
@@ -37,6 +40,7 @@ type CombiningMutex struct {
 type waiter struct {
 	section   func()
 	coroutine *coroutine // has the section between its start and its end
+	isUrgent  bool
 	wake      chan []*waiter
 }
 
@@ -72,9 +76,14 @@ func repanicWithStack() {
 }
 
 // Run calls section with the mutex held. section must release it only with RunUnlocked.
-func (m *CombiningMutex) Run(section func()) {
+func (m *CombiningMutex) Run(section func()) { m.runSection(section, false) }
+
+// RunUrgent is Run for a section that overtakes the waiting ordinary ones, at its start and after each RunUnlocked.
+func (m *CombiningMutex) RunUrgent(section func()) { m.runSection(section, true) }
+
+func (m *CombiningMutex) runSection(section func(), isUrgent bool) {
 	w := waiters.Get().(*waiter)
-	w.section = section
+	w.section, w.isUrgent = section, isUrgent
 	isHolder := m.lockOrEnqueue(w)
 	if isHolder && !m.hasCombined {
 		defer m.Unlock()
@@ -98,9 +107,11 @@ func (m *CombiningMutex) Run(section func()) {
 }
 
 // Lock implements sync.Locker. Under contention it costs two switches of threads, during which the mutex is unused.
-func (m *CombiningMutex) Lock() {
+func (m *CombiningMutex) Lock() { m.acquireLock(false) }
+
+func (m *CombiningMutex) acquireLock(isUrgent bool) {
 	w := waiters.Get().(*waiter)
-	if !m.lockOrEnqueue(w) {
+	if w.isUrgent = isUrgent; !m.lockOrEnqueue(w) {
 		w.wait()
 	}
 	w.recycle()
@@ -118,7 +129,12 @@ func (m *CombiningMutex) TryLock() (wasFree bool) {
 func (m *CombiningMutex) lockOrEnqueue(w *waiter) (isHolder bool) {
 	m.queueMutex.Lock()
 	defer m.queueMutex.Unlock()
-	if isHolder, m.isLocked = !m.isLocked, true; !isHolder {
+	switch isHolder, m.isLocked = !m.isLocked, true; {
+	case isHolder:
+		m.isHolderUrgent = w.isUrgent
+	case w.isUrgent:
+		m.urgentQueue = append(m.urgentQueue, w)
+	default:
 		m.queue = append(m.queue, w)
 	}
 	return isHolder
@@ -135,15 +151,19 @@ func (m *CombiningMutex) Unlock() {
 	}
 }
 
-// takeNext returns the first waiter, or unlocks the mutex and returns nil.
+// takeNext returns the next holder, or unlocks the mutex and returns nil.
 func (m *CombiningMutex) takeNext() *waiter {
 	m.queueMutex.Lock()
 	defer m.queueMutex.Unlock()
-	if m.isLocked = len(m.queue) > 0; !m.isLocked {
+	queue := &m.queue
+	if m.isHolderUrgent = len(m.urgentQueue) > 0 && (!m.isHolderUrgent || len(m.queue) == 0); m.isHolderUrgent {
+		queue = &m.urgentQueue
+	}
+	if m.isLocked = len(*queue) > 0; !m.isLocked {
 		return nil
 	}
-	next := m.queue[0]
-	m.queue[0], m.queue = nil, m.queue[1:]
+	next := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
 	return next
 }
 
@@ -152,7 +172,7 @@ func (m *CombiningMutex) combine(next *waiter) {
 	var served []*waiter
 	for m.hasCombined = true; next != nil && next.section != nil; next = m.takeNext() {
 		m.resumeSection(next)
-		if served = append(served, next); len(served) == maxWakeBatch {
+		if served = append(served, next); len(served) == maxWakeBatch || next.isUrgent {
 			wakeAll(served)
 			served = nil
 		}
@@ -190,8 +210,8 @@ func (m *CombiningMutex) RunUnlocked(blockingCall func()) {
 		m.running.yield(blockingCall)
 		return
 	}
+	defer m.acquireLock(m.isHolderUrgent)
 	m.Unlock()
-	defer m.Lock()
 	blockingCall()
 }
 

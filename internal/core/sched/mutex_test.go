@@ -27,7 +27,7 @@ func TestCombiningMutexExcludesAllKindsOfHolders(t *testing.T) {
 		tasks.Go(func() {
 			for range roundCount {
 				if index%4 != 0 {
-					mutex.Run(section)
+					mutex.runSection(section, index%4 == 1)
 					continue
 				}
 				mutex.Lock()
@@ -76,7 +76,7 @@ func TestCombinedSectionsWaitOnAConditionInOrder(t *testing.T) {
 func countWaiters(mutex *CombiningMutex) int {
 	mutex.queueMutex.Lock()
 	defer mutex.queueMutex.Unlock()
-	return len(mutex.queue)
+	return len(mutex.queue) + len(mutex.urgentQueue)
 }
 
 // newContendedMutex returns an unlocked mutex whose combiner has run.
@@ -119,4 +119,46 @@ func TestPanicOfASectionHasItsStack(t *testing.T) {
 	mutex := newContendedMutex()
 	defer func() { require.Regexp(t, `(?s)^violated.*TestPanicOfASectionHasItsStack\.func`, recover()) }()
 	mutex.Run(func() { panic("violated") })
+}
+
+func TestUrgentSectionsAlternateWithOrdinaryOnes(t *testing.T) {
+	var mutex CombiningMutex
+	var tasks sync.WaitGroup
+	order := ""
+	mutex.Lock()
+	for index, name := range "abcdXY" {
+		tasks.Go(func() { mutex.runSection(func() { order += string(name) }, name < 'a') })
+		for countWaiters(&mutex) <= index {
+			runtime.Gosched()
+		}
+	}
+	mutex.Unlock()
+	tasks.Wait()
+	require.Equal(t, "XaYbcd", order)
+}
+
+func TestSectionIsStillUrgentAfterABlockingCall(t *testing.T) {
+	for _, mutex := range []*CombiningMutex{{}, newContendedMutex()} { // without and with a coroutine
+		var tasks sync.WaitGroup
+		order := ""
+		waitForWaiters := func(count int) {
+			for countWaiters(mutex) < count {
+				runtime.Gosched()
+			}
+		}
+		mutex.RunUrgent(func() {
+			mutex.RunUnlocked(func() {
+				mutex.Lock()
+				tasks.Go(func() { mutex.Run(func() { order += "a" }) })
+				waitForWaiters(1)
+				tasks.Go(func() {
+					waitForWaiters(2)
+					mutex.Unlock()
+				})
+			})
+			order += "X"
+		})
+		tasks.Wait()
+		require.Equal(t, "Xa", order)
+	}
 }

@@ -69,7 +69,7 @@ func (t *Table) IsBeingClosed(open *Session) bool {
 
 // GetReleaseTimeout returns how long after its flush a handle counts as still open through another descriptor.
 func (t *Table) GetReleaseTimeout(open *Session) time.Duration {
-	return MaxHandOffDelay + t.hub.GetShard(open.base.Key.DirectoryID).GetExtraTimeout()
+	return MaxHandOffDelay + t.hub.GetExtraTimeout(t.hub.GetShard(open.base.Key.DirectoryID))
 }
 
 // IsBeingReleased reports whether the release of each handle has begun, and waits for the disk or the second party.

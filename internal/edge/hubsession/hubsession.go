@@ -32,6 +32,7 @@ type Sessions struct {
 	blockingCallCount uint64
 	officeList        *api.OfficeList // that of the first shard, or nil
 	resetCount        uint64          // counts catalog resets and hub restores, which invalidate responses in flight
+	lateness          ownLateness
 }
 
 // New returns a Sessions with its collaborators.

@@ -55,7 +55,7 @@ func (h *Sessions) NewShardHeartbeat(shard *Shard) *api.ShardHeartbeat {
 	report := &shard.openFiles
 	part := &api.ShardHeartbeat{
 		Shard: shard.index, Generation: shard.generation, OpenFilesSerial: report.serial, HasOpenFiles: report.update.GetHasOpenFiles(),
-		OpenFiles: report.update.GetOpenFiles(), ClosedFiles: report.update.GetClosedFiles(), ExtraTimeout: int64(shard.GetExtraTimeout()),
+		OpenFiles: report.update.GetOpenFiles(), ClosedFiles: report.update.GetClosedFiles(), ExtraTimeout: int64(h.GetExtraTimeout(shard)),
 	}
 	if shard.index == 0 && !shard.IsRecovering() {
 		part.OfficeListHash = new(h.officeList.GetHash())

@@ -91,6 +91,15 @@ func (s *Shard) NoteRenewal(renewal *api.ShardRenewal, sendTime time.Duration) {
 	}
 }
 
+// NoteLateRenewal follows the hub's report that the shard has not answered the heartbeat of sendTime yet, but is alive.
+// Operations keep waiting for it. The term, the freshness and the labels of reads depend only on renewals.
+func (s *Shard) NoteLateRenewal(sendTime time.Duration) {
+	if s.IsConnected() && !s.IsRecovering() {
+		s.contact.lateRunTime = s.config.PrimaryTerm.ReadRunTime()
+		s.contact.contactTimeout.Observe(s.now(), s.now()-sendTime-lease.OrdinaryRenewalLatency)
+	}
+}
+
 // ExtendTerm counts the term from before the renewal was sent, so a delayed response extends nothing.
 func (h *Sessions) ExtendTerm(shard *Shard, sendTime time.Duration, standby replica.ClockReading, term time.Duration) {
 

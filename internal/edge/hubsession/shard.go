@@ -116,6 +116,7 @@ type contactState struct {
 	hubClockTime    time.Duration // when it arrived
 	contactTime     time.Duration // when the last renewal's response arrived, unless the shard was recovering
 	contactRunTime  time.Duration // the same moment by replica.PrimaryTerm.ReadRunTime
+	lateRunTime     time.Duration // of the last NoteLateRenewal, by the same clock
 	contactTimeout  lease.AdaptiveTimeout
 	// isLastHeartbeatRenewed is cleared by a heartbeat that is withheld, fails or omits the shard.
 	isLastHeartbeatRenewed bool
@@ -124,13 +125,14 @@ type contactState struct {
 func (s *Shard) now() time.Duration { return s.config.Scheduler.Now() }
 
 // IsConnected reports whether operations should wait for the shard. Silence while this process was starved, or after late renewals, is no outage.
+// Without a renewal it returns false after DisconnectTimeout and lease.MaxExtraTimeout at the latest.
 func (s *Shard) IsConnected() bool {
 	if s.HasRecentContact() {
 		return true
 	}
-	extraTimeout := s.GetExtraTimeout()
+	extraTimeout := min(max(s.contact.lateRunTime-s.contact.contactRunTime, 0)+s.GetExtraTimeout(), lease.MaxExtraTimeout)
 	if s.contact.isLastHeartbeatRenewed && s.IsOpen() && !s.IsRecovering() {
-		extraTimeout = lease.MaxExtraTimeout // the next heartbeat, or its response, is waiting for the mutex
+		extraTimeout = lease.MaxExtraTimeout // the next heartbeat, or its response, is waiting for a processor
 	}
 	return s.config.PrimaryTerm.ReadRunTime()-s.contact.contactRunTime < DisconnectTimeout+extraTimeout
 }

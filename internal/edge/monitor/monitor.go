@@ -118,9 +118,15 @@ func (m *Monitor) ReadWallTime() int64 { return m.config.Scheduler.WallTime().Un
 func (m *Monitor) GenerateID() string { return identifier.Generate(m.config.Scheduler) }
 
 // Spawn runs task in the background with the mutex held.
-func (m *Monitor) Spawn(task func()) {
+func (m *Monitor) Spawn(task func()) { m.spawnWith((*sched.CombiningMutex).Run, task) }
+
+// SpawnUrgent is Spawn for a task that keeps the office reachable. It gets the mutex ahead of users' calls, so it must not
+// conclude anything from the absence of such a call, like the release of a handle.
+func (m *Monitor) SpawnUrgent(task func()) { m.spawnWith((*sched.CombiningMutex).RunUrgent, task) }
+
+func (m *Monitor) spawnWith(runSection func(*sched.CombiningMutex, func()), task func()) {
 	m.config.Scheduler.Go(func() {
-		m.Run(func() {
+		runSection(&m.mutex, func() {
 			if !m.isClosed {
 				task()
 			}

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"log/slog"
+	"time"
 
 	"leasefs/internal/core/control"
 	"leasefs/internal/core/sched"
@@ -30,7 +31,16 @@ type Config struct {
 	// GetSaveID, if set, returns what the records of one save share under any key, or "". A save that the partner has is not salvaged.
 	GetSaveID func(record replica.Record) string
 	Witness   localstore.Witness // may be nil
+	CPU       CPUMeter           // if nil, the process counts as using no CPU time, and as able to get a whole core
 	Logger    *slog.Logger
+}
+
+// CPUMeter measures the CPU time of this process.
+type CPUMeter interface {
+	// ReadCPUTime returns what all threads have used.
+	ReadCPUTime() time.Duration
+	// MeasureCPUShare blocks. It computes on one thread for duration, and returns the cores that the process has got on average.
+	MeasureCPUShare(duration time.Duration) float64
 }
 
 // Role says what a machine does for its office.

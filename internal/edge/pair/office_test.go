@@ -86,6 +86,7 @@ type testMachine struct {
 	copyCount          int // of its data directory, by file
 	witness            testWitness
 	calls              callCounter
+	cpu                testCPU
 	syncError          error
 	isDamaged          bool // Sync fails until it can read from a standby
 	repairFailureCount int  // that many of those reads fail
@@ -384,7 +385,7 @@ func (m *testMachine) start() {
 	})}
 	m.process, m.host, m.content = process, host, store
 	machine, err := New(Config{
-		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store, Witness: &m.witness,
+		Machine: m.name, Partner: m.partner.name, Scheduler: process, Content: store, Witness: &m.witness, CPU: m,
 		Store: fingerprintedStore{m.disk.store, fmt.Sprint(m.copyCount)},
 		Peer:  testPeer{host, m.partner.name, &m.calls}, Hub: testHubCaller{host, o}, Logger: o.newLogger(m.name),
 		Salvage: func(records []replica.Record, abandonedSessionID string) error {

@@ -115,6 +115,10 @@ func (m *Machine) startStreamLocked() bool {
 
 // Handle serves a request from the partner's Config.Peer. It may block.
 func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
+	var cpuShare float64
+	if request.GetMeasuresCpuShare() {
+		cpuShare = m.measureCPUShare()
+	}
 	m.monitor.Lock()
 	defer m.monitor.Unlock()
 	err, hasBlocks := m.handleLocked(request), true
@@ -129,7 +133,8 @@ func (m *Machine) Handle(request *api.PairRequest) *api.PairResponse {
 		isFull := errors.Is(err, content.ErrNoSpace)
 		return &api.PairResponse{Error: err.Error(), IsStorageError: isFull || errors.Is(err, stream.ErrPayloadsRefused), IsFull: isFull}
 	}
-	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now()), LacksBlocks: !hasBlocks, Holds: exported}
+	response := &api.PairResponse{Member: m.describeLocked(), BootId: m.config.Scheduler.BootID(), Clock: int64(m.monitor.Now()), LacksBlocks: !hasBlocks, Holds: exported,
+		CpuShare: cpuShare}
 	if collect := request.GetCollect(); collect != nil {
 		response.Records, response.NextKey = m.following.ListUnmatchedUserRecords(collect)
 	}

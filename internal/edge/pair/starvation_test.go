@@ -111,3 +111,38 @@ func TestPairWhoseCallsQueueKeepsItsRolesAndFailsNothing(t *testing.T) {
 		require.Zero(t, a.Machine.partner.ExtraTimeout()+b.Machine.partner.ExtraTimeout())
 	})
 }
+
+// testCPU has the cores that a machine's process uses, and those that it is denied of the one that it could use.
+type testCPU struct {
+	usedShare, deniedShare float64
+	usedTime, readTime     time.Duration
+}
+
+// ReadCPUTime implements CPUMeter.
+func (m *testMachine) ReadCPUTime() time.Duration {
+	now := m.office.world.Now()
+	m.cpu.usedTime, m.cpu.readTime = m.cpu.usedTime+time.Duration(float64(now-m.cpu.readTime)*m.cpu.usedShare), now
+	return m.cpu.usedTime
+}
+
+// MeasureCPUShare implements CPUMeter.
+func (m *testMachine) MeasureCPUShare(duration time.Duration) float64 {
+	m.process.Sleep(duration)
+	return 1 - m.cpu.deniedShare
+}
+
+func TestOverloadedPrimaryHandsOverOnlyToAStandbyWithMoreCPUTime(t *testing.T) {
+	runPair(t, func(o *testOffice, a, b *testMachine) {
+		a.cpu.usedShare, b.cpu.deniedShare = 0.15, 0.85 // the standby needs less than that, so its ticks are punctual
+		firstStream := a.getSenderLocked()
+		a.starve(400 * time.Millisecond)
+		for index := range 60 {
+			require.NoError(t, a.openAndSave(fmt.Sprint(index)))
+			o.sleep(time.Second)
+		}
+		require.Same(t, firstStream, a.getSenderLocked())
+
+		b.cpu.deniedShare = 0
+		require.Less(t, o.measure(func() { o.waitUntil("a save on b", func() bool { return b.trySave("y") == nil }) }), 30*time.Second)
+	})
+}

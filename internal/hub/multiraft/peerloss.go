@@ -56,6 +56,19 @@ func (d *lossDetector) observeResponse(now, latency time.Duration) {
 	}
 }
 
+// HearsMajority reports whether most of the nodes on which the group belongs still send messages to this one, however late.
+func (g *Group) HearsMajority() bool {
+	g.host.mutex.Lock()
+	defer g.host.mutex.Unlock()
+	heardCount := 0
+	for _, node := range g.nodes {
+		if p := g.host.findPeerByHash(hashNode(node)); node == g.host.config.Node || p != nil && !p.loss.isLost {
+			heardCount++
+		}
+	}
+	return 2*heardCount > len(g.nodes)
+}
+
 // tickPeersLocked follows a tick that has come lateness after its time.
 func (h *Host) tickPeersLocked(lateness time.Duration) {
 	now := h.scheduler.Now()

@@ -21,6 +21,7 @@ func (s *sessionService) renewSessions(c *call, requests []*api.ForwardRequest) 
 		calls[index] = c.newCall(request.Requester, c.getRemainingTime())
 		if session, err := s.sessions.getGenerationLocked(calls[index], getHeartbeat(request).Generation); err == nil {
 			session.contactTime = arrivalTime // the office is reachable, however long the quorum takes
+			session.timeout.Adopt(arrivalTime, time.Duration(getHeartbeat(request).ExtraTimeout))
 		}
 	}
 	var err *api.HubError

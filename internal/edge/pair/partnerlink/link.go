@@ -120,7 +120,7 @@ func (l *Link) Call(request *api.PairRequest, timeout time.Duration) (response *
 	if reading := l.DecodeClock(response); reading.BootID != l.clock.BootID || reading.Time >= l.clock.Time { // responses can overtake each other
 		l.clock, l.clockTime = reading, monitor.Now()
 	}
-	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil && request.GetHold() == nil && request.GetListHolds() == nil {
+	if !request.GetAppend().GetWaitForSync() && request.GetCopy() == nil && request.GetHold() == nil && request.GetListHolds() == nil && !request.GetMeasuresCpuShare() {
 		l.ObserveLateness(monitor.Now() - startTime - ordinaryLatency)
 	}
 	return response, nil

@@ -95,7 +95,7 @@ func (s *Server) RestartRecallPolls(shard *hubsession.Shard) {
 	getRecallPolls(shard).recallPollSerial++
 	serial := getRecallPolls(shard).recallPollSerial
 	for range lease.RecallPollCount {
-		s.monitor.Spawn(func() {
+		s.monitor.SpawnUrgent(func() {
 			for hasFailed := false; !s.monitor.IsClosed() && serial == getRecallPolls(shard).recallPollSerial && shard.IsOpen() && shard.IsConnected(); {
 				followsFailure := hasFailed
 				if hasFailed = !s.pollRecalls(shard, followsFailure); hasFailed && followsFailure {
@@ -133,7 +133,7 @@ func (s *Server) pollRecalls(shard *hubsession.Shard, followsFailure bool) bool 
 			continue
 		}
 		started := s.leases.BeginRecall(ref.Key)
-		s.monitor.Spawn(func() {
+		s.monitor.Spawn(func() { // not urgent: the release of a handle that is closed already may be waiting for the mutex
 			s.handleRecall(ref, started)
 			s.leases.EndRecall(ref.Key)
 		})

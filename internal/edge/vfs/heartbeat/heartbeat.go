@@ -95,10 +95,11 @@ func getOpenAttempts(s *hubsession.Shard) *openAttempts {
 }
 
 // StartHeartbeats opens the lease sessions, and keeps renewing them.
-func (r *Renewer) StartHeartbeats() { r.monitor.Spawn(r.runHeartbeats) }
+func (r *Renewer) StartHeartbeats() { r.monitor.SpawnUrgent(r.runHeartbeats) }
 
 func (r *Renewer) runHeartbeats() {
 	for !r.monitor.IsClosed() {
+		r.hub.MeasureOwnLateness()
 		interval := hubsession.HeartbeatInterval
 		var open, late []*hubsession.Shard
 		for _, shard := range r.hub.Shards() {
@@ -122,9 +123,9 @@ func (r *Renewer) runHeartbeats() {
 			}
 		}
 		if isDiskHung := r.isRecordingLease && r.monitor.Now()-r.renewalRecordTime > hubsession.DiskTimeout; len(open) > 0 && !isDiskHung {
-			r.monitor.Spawn(func() { r.sendHeartbeat(open, 0) })
+			r.monitor.SpawnUrgent(func() { r.sendHeartbeat(open, 0) })
 			if len(late) > 0 {
-				r.monitor.Spawn(func() { r.sendHeartbeat(late, lateHeartbeatWait) })
+				r.monitor.SpawnUrgent(func() { r.sendHeartbeat(late, lateHeartbeatWait) })
 			}
 		} else {
 			hubsession.MarkUnrenewed(open)
@@ -211,12 +212,13 @@ func (r *Renewer) restartPolls(shard *hubsession.Shard) {
 	r.monitor.FillDue().Broadcast()
 }
 
-// sendHeartbeat blocks on one renewal of shards. wait is that of api.HeartbeatRequest.
+// sendHeartbeat blocks on one renewal of shards, which is not empty. wait is that of api.HeartbeatRequest.
 func (r *Renewer) sendHeartbeat(shards []*hubsession.Shard, wait time.Duration) {
 	heartbeat := &api.HeartbeatRequest{Wait: int64(wait)}
 	generations, serials := make([]uint64, len(r.hub.Shards())), make([]uint64, len(r.hub.Shards()))
+	extraTimeout := shards[0].GetExtraTimeout() // the least, because a shard counts as cut off only after a failed heartbeat
 	for _, shard := range shards {
-		if !shard.IsOpen() {
+		if extraTimeout = min(extraTimeout, shard.GetExtraTimeout()); !shard.IsOpen() {
 			continue
 		}
 		generations[shard.Index()] = shard.Generation()
@@ -225,7 +227,12 @@ func (r *Renewer) sendHeartbeat(shards []*hubsession.Shard, wait time.Duration) 
 		heartbeat.Shards, serials[shard.Index()] = append(heartbeat.Shards, part), part.GetOpenFilesSerial()
 	}
 	sendTime, standby := r.monitor.Now(), r.primaryTerm.ReadStandbyClock()
-	response, err := r.hubCalls.CallAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+hubsession.HeartbeatTimeout)
+	response, err := r.hubCalls.CallAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+hubsession.HeartbeatTimeout+extraTimeout)
+	for _, shard := range shards {
+		if slices.Contains(response.GetHeartbeat().GetLateShards(), shard.Index()) {
+			shard.NoteLateRenewal(sendTime)
+		}
+	}
 	if hubsession.MarkUnrenewed(shards); err != nil {
 		return
 	}

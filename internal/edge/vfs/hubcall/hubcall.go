@@ -123,10 +123,10 @@ func (c *Caller) WaitForHandOff(op *call.Operation, shard *hubsession.Shard, con
 }
 
 // CallOnce blocks on one request under the shard's lease session, which it closes if the hub no longer accepts it.
+// The shard's extra timeout is added to timeout, because a slow shard would otherwise complete no attempt.
 func (c *Caller) CallOnce(shard *hubsession.Shard, request *api.HubRequest, timeout time.Duration) (response *api.HubResponse, err error) {
-	generation := shard.Generation()
-	// A request that was sent is immutable, so each attempt gets its own envelope.
-	attempt := &api.HubRequest{Epoch: shard.Epoch(), LeaseSessionId: c.primaryTerm.LeaseSessionID(), Body: request.GetBody()}
+	generation, attempt := shard.Generation(), c.newEnvelope(shard, request)
+	timeout += shard.GetExtraTimeout()
 	err = c.monitor.RunUnlocked(func() error {
 		response, err = c.callHub(attempt, timeout)
 		return err
@@ -135,6 +135,11 @@ func (c *Caller) CallOnce(shard *hubsession.Shard, request *api.HubRequest, time
 		c.hub.CloseLeaseSession(shard)
 	}
 	return response, err
+}
+
+// newEnvelope returns the request for one attempt, because a request that was sent is immutable.
+func (c *Caller) newEnvelope(shard *hubsession.Shard, request *api.HubRequest) *api.HubRequest {
+	return &api.HubRequest{Epoch: shard.Epoch(), LeaseSessionId: c.primaryTerm.LeaseSessionID(), Body: request.GetBody()}
 }
 
 // IsRetryable reports whether a later attempt of a request that has failed with err may succeed.
@@ -235,13 +240,11 @@ func (c *Caller) CallAllShards(request *api.HubRequest, timeout time.Duration) (
 	return response, err
 }
 
-// AnswerRecall sends answer in the background.
+// AnswerRecall sends answer in the background, without the mutex.
 func (c *Caller) AnswerRecall(ref leaseclient.Ref, answer *api.AnswerRecallRequest) {
 	answer.Lease = &api.LeaseRef{Key: ref.Key.Encode(), Fence: ref.Fence}
-	c.monitor.Spawn(func() {
-		// The hub repeats a recall whose answer is lost.
-		_, _ = c.CallOnce(c.hub.GetShard(ref.Key.DirectoryID), &api.HubRequest{Body: &api.HubRequest_AnswerRecall{AnswerRecall: answer}}, CallTimeout)
-	})
+	request := c.newEnvelope(c.hub.GetShard(ref.Key.DirectoryID), &api.HubRequest{Body: &api.HubRequest_AnswerRecall{AnswerRecall: answer}})
+	c.config.Scheduler.Go(func() { _, _ = control.Call(c.config.Hub, request, CallTimeout) }) // the hub repeats a recall whose answer is lost
 }
 
 // WaitForRenewal may block. A term that has lapsed on a working link, as after a failover, is about to
