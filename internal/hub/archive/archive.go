@@ -101,14 +101,14 @@ func (a *Archiver) IsLoaded() bool { return a.isLoaded.Load() }
 // IsServing reports whether the group is loaded, and is not known to be older than the archive.
 func (a *Archiver) IsServing() bool { return a.IsLoaded() && !a.isOutdated.Load() }
 
-// LastError returns the error of the leader's last attempt to load or write the archive, or nil.
+// LastError returns why the leader cannot load or write the archive. It is nil while the store is only slow.
 func (a *Archiver) LastError() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.writer == nil {
 		return nil
 	}
-	return a.writer.lastError
+	return a.writer.findFailureLocked()
 }
 
 // ObserveLeadership implements multiraft.Observer.
@@ -136,8 +136,9 @@ func (a *Archiver) updateWriter(change func()) {
 	}
 	if isLeader && a.writer == nil {
 		ctx, cancel := context.WithCancel(context.Background())
+		progress := &progressStore{Store: a.config.Objects, scheduler: a.config.Scheduler}
 		a.writer = &writer{
-			Archiver: a, store: groupStore{ctx, a.config.Objects, a.config.Group, a.config.GroupCount}, cancel: cancel,
+			Archiver: a, store: groupStore{ctx, progress, a.config.Group, a.config.GroupCount}, progress: progress, cancel: cancel,
 			term: a.status.Term, changed: a.config.Scheduler.NewCond(&a.mutex),
 		}
 		a.config.Scheduler.Go(a.writer.run)

@@ -29,6 +29,11 @@ func (c *chain) isSnapshotDue() bool {
 		int64(len(c.increments)) >= max(c.snapshotBytes/requestCostBytes, minIncrementCount)
 }
 
+// isComplete reports whether a restore can read the chain, given the manifest of its snapshot or nil.
+func (c *chain) isComplete(manifest *api.ArchiveObject) bool {
+	return manifest != nil && manifest.PartCount == c.partCount && !c.hasGap
+}
+
 func findChain(listed []listedObject) (found chain) {
 	for _, object := range listed {
 		if found.lastGeneration = object.generation; object.kind == kindSnapshot {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"leasefs/api"
 	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/multiraft"
@@ -26,6 +28,14 @@ const (
 	firstListTimeout = time.Second
 	minRetryDelay    = 100 * time.Millisecond
 	maxRetryDelay    = 5 * time.Second
+	// silenceTimeout is how long the store may complete no request before the archive counts as failing.
+	silenceTimeout = 20 * time.Second
+
+	// On a slow store an awaited increment overlaps those in progress, so that a commit waits for about one PUT instead of two.
+	// It starts a quarter of the last PUT's duration after the previous one, and at least minOverlapDelay after it.
+	minOverlapDelay = 250 * time.Millisecond
+	maxOverlapCount = 8
+	maxOverlapBytes = 16 << 20
 
 	partBytes         = 4 << 20
 	maxIncrementBytes = 64 << 20
@@ -33,15 +43,17 @@ const (
 
 var (
 	errSuperseded = errors.New("another hub has been restored from this object store; this one must be shut down")
+	errSilent     = fmt.Errorf("the object store has completed no request for %s", silenceTimeout)
 	errDiverged   = errors.New("the hub nodes' disks are older than the archive; empty them all to restore it")
 )
 
 // writer archives the group during one term.
 type writer struct {
 	*Archiver
-	store  groupStore
-	cancel func()
-	term   uint64
+	store    groupStore
+	progress *progressStore // the objects of store
+	cancel   func()
+	term     uint64
 	// firstHeader is the state at the start of the term. Only run uses it and isCompared.
 	firstHeader *api.ArchiveHeader
 	isCompared  bool
@@ -52,8 +64,27 @@ type writer struct {
 	awaitedSequence uint64
 	listTime        time.Duration
 	isListAwaited   bool
+	isListing       bool // checkChain is running
 	isSnapshotting  bool
 	lastError       error
+	puts            incrementPuts
+}
+
+// incrementPuts describes the PUTs of increments, which run in tasks.
+type incrementPuts struct {
+	runningCount, runningBytes int
+	sentSequence               uint64 // of the last increment, while any is running
+	sendTime                   time.Duration
+	lastDuration               time.Duration
+	err                        error // of an increment that no other has replaced; run has yet to handle it
+}
+
+// findFailureLocked returns nil unless the last attempt has failed, or the store has been silent for silenceTimeout.
+func (w *writer) findFailureLocked() error {
+	if w.lastError == nil && w.progress.measureSilence() >= silenceTimeout {
+		return errSilent
+	}
+	return w.lastError
 }
 
 func (w *writer) isStopped() bool { return w.store.ctx.Err() != nil }
@@ -79,7 +110,7 @@ func (w *writer) readHeader() (header *api.ArchiveHeader, err error) {
 // Await blocks until the archive holds all that this leader has applied.
 func (a *Archiver) Await(timeout time.Duration) error { return a.awaitWriter(timeout, untilArchived) }
 
-// AwaitUnlessFailing is Await, except that it returns the error at once while the archive fails. A timeout counts as a failure.
+// AwaitUnlessFailing is Await, except that it returns the error at once while the archive fails.
 func (a *Archiver) AwaitUnlessFailing(timeout time.Duration) error {
 	return a.awaitWriter(timeout, untilArchivedOrFailing)
 }
@@ -111,22 +142,22 @@ func (a *Archiver) awaitWriter(timeout time.Duration, condition waitCondition) (
 	}
 	w.awaitedSequence, w.isListAwaited = max(w.awaitedSequence, header.Sequence), w.isListAwaited || mustList
 	w.changed.Broadcast()
-	if !sched.WaitUntil(a.config.Scheduler, w.changed, timeout, func() bool {
-		return w.isStopped() || mayFail && w.lastError != nil || w.isChainKnown && w.chain.sequence >= header.Sequence && (!mustList || w.listTime >= start)
-	}) {
-		if err = errors.Join(fmt.Errorf("timeout waiting for the archive of group %d", a.config.Group), w.lastError); mayFail {
-			w.lastError = err // until the request in progress ends
-			w.changed.Broadcast()
+	for deadline := start + timeout; ; {
+		remaining, failure := deadline-a.config.Scheduler.Now(), w.findFailureLocked()
+		switch {
+		case w.isStopped():
+			return multiraft.ErrNotLeader
+		case w.isChainKnown && w.chain.sequence >= header.Sequence && (!mustList || w.listTime >= start):
+			return nil
+		case mayFail && failure != nil:
+			return failure
+		case remaining <= 0:
+			return errors.Join(fmt.Errorf("timeout waiting for the archive of group %d", a.config.Group), failure)
+		case mayFail:
+			remaining = min(remaining, silenceTimeout-w.progress.measureSilence())
 		}
-		return err
+		w.changed.WaitTimeout(remaining)
 	}
-	switch {
-	case w.isStopped():
-		return multiraft.ErrNotLeader
-	case !w.isChainKnown || w.chain.sequence < header.Sequence:
-		return w.lastError
-	}
-	return nil
 }
 
 func (w *writer) run() {
@@ -136,23 +167,56 @@ func (w *writer) run() {
 		w.mutex.Lock()
 		w.changed.Broadcast()
 		if err == nil {
+			err = w.awaitNextRoundLocked()
+		}
+		if err == nil {
 			retryDelay = minRetryDelay
-			sched.WaitUntil(scheduler, w.changed, incrementInterval, func() bool {
-				return w.isStopped() || w.isListAwaited && !w.isSnapshotting || w.awaitedSequence > w.chain.sequence
-			})
 		} else {
 			if !w.isStopped() && !errors.Is(err, multiraft.ErrNotLeader) && (w.lastError == nil || w.lastError.Error() != err.Error()) {
 				w.config.Logger.Error("cannot use the archive; retrying", "is_loaded", w.IsLoaded(), "error", err)
 			}
 			w.isChainKnown, retryDelay = false, min(2*retryDelay, maxRetryDelay)
 			sched.WaitUntil(scheduler, w.changed, retryDelay, w.isStopped)
+			w.lastError, w.puts.err, w.puts.sentSequence = err, nil, 0
+			w.changed.Broadcast()
 		}
-		w.lastError = err
 		w.mutex.Unlock()
 	}
 }
 
-// advanceArchive blocks until the archive holds the state as of the call.
+// awaitNextRoundLocked blocks until advanceArchive is due, or returns the error of an increment.
+func (w *writer) awaitNextRoundLocked() error {
+	scheduler, puts := w.config.Scheduler, &w.puts
+	if w.lastError != nil { // only a stored increment ends a failure
+		for puts.runningCount > 0 && w.chain.sequence < puts.sentSequence && puts.err == nil && !w.isStopped() {
+			w.changed.Wait()
+		}
+		if puts.err != nil {
+			return puts.err
+		}
+		w.lastError = nil
+	}
+	for periodEnd := scheduler.Now() + incrementInterval; !w.isStopped() && puts.err == nil; {
+		isAwaited, dueTime := w.awaitedSequence > max(w.chain.sequence, puts.sentSequence), periodEnd
+		switch {
+		case !w.isChainKnown || puts.runningCount == 0 && (isAwaited || w.isListAwaited && !w.isSnapshotting && !w.isListing):
+			return nil
+		case puts.runningCount == 0:
+		case isAwaited && puts.runningCount < maxOverlapCount && puts.runningBytes < maxOverlapBytes:
+			dueTime = puts.sendTime + max(minOverlapDelay, puts.lastDuration/4)
+		default:
+			w.changed.Wait()
+			continue
+		}
+		if scheduler.Now() >= dueTime {
+			return nil
+		}
+		w.changed.WaitTimeout(dueTime - scheduler.Now())
+	}
+	return puts.err
+}
+
+// advanceArchive blocks until the archive holds the state as of the call, or the PUT of that increment has started.
 func (w *writer) advanceArchive() error {
 	header, err := w.readHeader()
 	if err == nil && header.Generation == 0 {
@@ -164,10 +228,11 @@ func (w *writer) advanceArchive() error {
 		return err
 	}
 	w.firstHeader = cmp.Or(w.firstHeader, header)
+	isChainKnown := false
 	if header.HasDiverged {
 		err = errDiverged
 	} else {
-		err = w.listIfDue(header.Generation)
+		isChainKnown, err = w.listIfDue(header.Generation)
 	}
 	if isOutdated := errors.Is(err, errDiverged) || errors.Is(err, errSuperseded); isOutdated || err == nil {
 		w.isOutdated.Store(isOutdated)
@@ -180,17 +245,24 @@ func (w *writer) advanceArchive() error {
 	if err != nil {
 		return err
 	}
-	return w.readState(w.writeIncrement)
+	return w.readState(func(state kv.Reader, header *api.ArchiveHeader) error {
+		return w.writeIncrement(state, header, isChainKnown)
+	})
 }
 
-// listIfDue blocks. It clears isChainKnown if the archive needs a snapshot.
-func (w *writer) listIfDue(generation uint64) (err error) {
+// listIfDue blocks if the chain is unknown. isChainKnown is false if the archive needs a snapshot.
+func (w *writer) listIfDue(generation uint64) (isChainKnown bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := w.config.Scheduler.Now()
-	// A listing that overlaps the pruning of a snapshot could show a gap.
-	if w.isChainKnown && (w.isSnapshotting || !w.isListAwaited && now-w.listTime < listInterval) {
-		return nil
+	if w.isChainKnown {
+		// A listing that overlaps the pruning of a snapshot could show a gap.
+		if !w.isSnapshotting && !w.isListing && (w.isListAwaited || now-w.listTime >= listInterval) {
+			sequence := w.chain.sequence
+			w.isListing, w.isListAwaited = true, false
+			w.config.Scheduler.Go(func() { w.checkChain(generation, sequence, now) })
+		}
+		return true, nil
 	}
 	w.isListAwaited = false
 	var found chain
@@ -210,14 +282,33 @@ func (w *writer) listIfDue(generation uint64) (err error) {
 		}
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if found.snapshot.generation > generation {
-		return errSuperseded
+		return false, errSuperseded
 	}
 	w.isCompared = true
-	w.chain, w.listTime, w.isChainKnown = found, now, manifest != nil && manifest.PartCount == found.partCount && !found.hasGap
-	return nil
+	w.chain, w.listTime, w.isChainKnown, w.puts.sentSequence = found, now, found.isComplete(manifest), 0
+	return w.isChainKnown, nil
+}
+
+// checkChain blocks while increments continue. It clears isChainKnown unless the store has a chain of generation up to sequence.
+func (w *writer) checkChain(generation, sequence uint64, startTime time.Duration) {
+	listed, err := w.store.listObjects()
+	// The pages of a listing can have a concurrent increment without its predecessor.
+	found := findChain(slices.DeleteFunc(listed, func(object listedObject) bool { return object.kind == kindIncrement && object.sequence > sequence }))
+	var manifest *api.ArchiveObject
+	if err == nil && found.snapshot.generation == generation && found.sequence >= sequence {
+		manifest, _ = w.store.getObject(w.store.formatKey(found.snapshot)) // listIfDue handles each failure
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isListing = false; found.isComplete(manifest) {
+		w.listTime = max(w.listTime, startTime)
+	} else {
+		w.isChainKnown = false
+	}
+	w.changed.Broadcast()
 }
 
 // checkDivergence may block. Earlier leaders archived only entries that this one had applied at the start of
@@ -252,12 +343,12 @@ func collectChanges(state kv.Reader, previous, sequence uint64) *api.ArchiveObje
 	return increment
 }
 
-// writeIncrement blocks. It writes a snapshot instead if no increment can continue the chain.
-func (w *writer) writeIncrement(state kv.Reader, header *api.ArchiveHeader) error {
+// writeIncrement starts the PUT of an increment. If none can continue the chain, it blocks on a snapshot instead.
+func (w *writer) writeIncrement(state kv.Reader, header *api.ArchiveHeader, isChainKnown bool) error {
 	w.mutex.Lock()
-	isChainKnown, previous := w.isChainKnown, w.chain.sequence
+	previous, sentSequence := w.chain.sequence, w.puts.sentSequence
 	w.mutex.Unlock()
-	if isChainKnown && previous >= header.Sequence {
+	if isChainKnown && max(previous, sentSequence) >= header.Sequence {
 		return nil
 	}
 	var increment *api.ArchiveObject
@@ -267,20 +358,39 @@ func (w *writer) writeIncrement(state kv.Reader, header *api.ArchiveHeader) erro
 	if increment == nil {
 		return w.writeSnapshot(state, header)
 	}
-	name := objectName{header.Generation, kindIncrement, header.Sequence, previous}
-	byteCount, err := w.store.putObject(w.store.formatKey(name), increment)
-	if err != nil {
-		return err
-	}
+	name, byteCount := objectName{header.Generation, kindIncrement, header.Sequence, previous}, proto.Size(increment)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	c := &w.chain
-	c.sequence, c.increments, c.incrementBytes = max(c.sequence, header.Sequence), append(c.increments, name), c.incrementBytes+byteCount
-	if !w.isSnapshotting && c.isSnapshotDue() {
-		w.isSnapshotting = true
-		w.config.Scheduler.Go(w.compactArchive)
-	}
+	puts := &w.puts
+	puts.runningCount, puts.runningBytes = puts.runningCount+1, puts.runningBytes+byteCount
+	puts.sentSequence, puts.sendTime = header.Sequence, w.config.Scheduler.Now()
+	w.config.Scheduler.Go(func() { w.putIncrement(name, increment, byteCount) })
 	return nil
+}
+
+// putIncrement blocks. byteCount is its part of incrementPuts.runningBytes.
+func (w *writer) putIncrement(name objectName, increment *api.ArchiveObject, byteCount int) {
+	startTime := w.config.Scheduler.Now()
+	storedBytes, err := w.store.putObject(w.store.formatKey(name), increment)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	defer w.changed.Broadcast()
+	c, puts := &w.chain, &w.puts
+	puts.runningCount, puts.runningBytes = puts.runningCount-1, puts.runningBytes-byteCount
+	if puts.runningCount == 0 {
+		puts.sentSequence = 0
+	}
+	switch {
+	case err != nil && name.sequence > c.sequence:
+		puts.err = err
+	case err == nil && w.isChainKnown && name.number <= c.sequence: // a listing may have found its predecessor missing
+		puts.lastDuration = w.config.Scheduler.Now() - startTime
+		c.sequence, c.increments, c.incrementBytes = max(c.sequence, name.sequence), append(c.increments, name), c.incrementBytes+storedBytes
+		if !w.isSnapshotting && !w.isListing && c.isSnapshotDue() {
+			w.isSnapshotting = true
+			w.config.Scheduler.Go(w.compactArchive)
+		}
+	}
 }
 
 // compactArchive writes a snapshot while increments continue.

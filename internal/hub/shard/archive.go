@@ -12,14 +12,12 @@ const (
 	resynchronizationTimeout = 90 * 24 * time.Hour
 	// expiryArchiveTimeout bounds how long an object store outage holds up the leader's other maintenance.
 	expiryArchiveTimeout = time.Second
-	// commitArchiveTimeout is how long a commit waits for a silent object store.
-	commitArchiveTimeout = 5 * time.Second
 )
 
 // Archive holds a copy of the shard's state. Its methods block until it has all that the leader has applied.
 type Archive interface {
 	Await(timeout time.Duration) error
-	// AwaitUnlessFailing does not wait for an object store that fails.
+	// AwaitUnlessFailing does not wait for an object store that fails. One that still completes requests is only slow.
 	AwaitUnlessFailing(timeout time.Duration) error
 	// LastError returns nil unless the object store fails. It does not block.
 	LastError() error
@@ -49,7 +47,7 @@ func (c *call) archiveCommit() *api.HubError {
 	if c.Archive == nil || c.holder.Office == state.ImportOffice {
 		return nil
 	}
-	return c.convertArchiveError(c.Archive.AwaitUnlessFailing(commitArchiveTimeout))
+	return c.convertArchiveError(c.Archive.AwaitUnlessFailing(c.getRemainingTime()))
 }
 
 // checkArchiveWorks precedes a commit, so that other offices see none that cannot be answered.
@@ -63,11 +61,10 @@ func (c *call) checkArchiveWorks() *api.HubError {
 // awaitArchiveIfShared archives a command before another shard can act on its result. Shards are archived
 // independently, so this is what keeps any combination of their archived states consistent.
 func (c *call) awaitArchiveIfShared(command *api.ShardCommand, result *state.Result) *api.HubError {
-	// The coordinator's own part is archived with its decision. A move is the exception: offices can make a
-	// lost directory again only under its first name, so the archive must have it before they see another.
-	isOwnPart := command.GetPrepare().GetCoordinator() == c.Machine.Shard && result.Prepare.GetVote() == api.PrepareResult_PREPARED &&
-		command.GetPrepare().GetMoveDirectory() == nil
-	if result.Announced == nil && (command.GetPrepare() != nil && !isOwnPart || result.Decision.GetCommitted() || command.GetRelink() != nil) {
+	// The coordinator's own part is archived with its decision, and the parts of a move concurrently by awaitMove.
+	isArchivedLater := result.Prepare.GetVote() == api.PrepareResult_PREPARED &&
+		(command.GetPrepare().GetCoordinator() == c.Machine.Shard || command.GetPrepare().GetMoveDirectory() != nil)
+	if result.Announced == nil && (command.GetPrepare() != nil && !isArchivedLater || result.Decision.GetCommitted() || command.GetRelink() != nil) {
 		return c.awaitArchive()
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/core/sched"
 	"leasefs/internal/hub/state"
 )
 
@@ -15,6 +16,16 @@ type commitService struct {
 	proposer     *proposer
 	coordinator  *coordinator
 	restorer     *restorer
+
+	archiveWaits map[operationKey]*archiveWait
+}
+
+type operationKey struct{ office, operationID string }
+
+// archiveWait is the wait of one attempt for the archive of its outcome.
+type archiveWait struct {
+	isDone, isArchived bool
+	done               sched.Cond
 }
 
 // ListCommitShards returns the shards of a commit group in ascending order, with those of the directories of its trees.
@@ -155,7 +166,28 @@ func (s *commitService) commitLocally(c *call, command *api.CommitCommand) (*api
 	if err := s.restorer.restoreDirectories(c, restoring); err != nil {
 		return nil, err
 	}
-	return result.Commit, c.archiveCommit()
+	return result.Commit, s.archiveOutcome(c, command.Request.OperationId)
+}
+
+// archiveOutcome is archiveCommit for an operation that has its outcome. A repetition joins the wait of an earlier attempt.
+// It would otherwise wait for all later entries too, and never be answered by a store that is slower than the office's timeout.
+func (s *commitService) archiveOutcome(c *call, operationID string) (err *api.HubError) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := operationKey{c.holder.Office, operationID}
+	for s.archiveWaits[key] != nil {
+		earlier := s.archiveWaits[key]
+		if err := c.waitLocked(earlier.done, "the archive", func() bool { return earlier.isDone }); err != nil || earlier.isArchived {
+			return err
+		}
+	}
+	wait := &archiveWait{done: c.newCond()}
+	s.archiveWaits[key] = wait
+	sched.RunUnlocked(&c.mutex, func() { err = c.archiveCommit() })
+	delete(s.archiveWaits, key)
+	wait.isDone, wait.isArchived = true, err == nil
+	wait.done.Broadcast()
+	return err
 }
 
 func (s *commitService) preparePart(c *call, part *api.TransactionPart) (*api.PrepareResult, *api.HubError) {

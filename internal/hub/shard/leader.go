@@ -59,8 +59,11 @@ func startLeader(config Config, group *multiraft.Group, raftTerm uint64, deferCo
 			term: t, sessions: sessions, feed: feed, readers: readers, proposer: proposer,
 			regrantWait: lease.ComputeRegrantWait(config.LeaseTerm), officeList: view.Offices().GetOfficeList(),
 		},
-		leases:      &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
-		commits:     &commitService{recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer},
+		leases: &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
+		commits: &commitService{
+			recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer,
+			archiveWaits: map[operationKey]*archiveWait{},
+		},
 		saves:       &saveRunner{term: t, transactions: transactions, readers: readers, proposer: proposer},
 		directories: &directoryService{sessions: sessions, recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator},
 		copier:      &documentCopier{proposer: proposer, restorer: restorer},

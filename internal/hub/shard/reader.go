@@ -160,11 +160,15 @@ func (r *readerTable) awaitBarrier(c *call, position uint64) (barrierPosition ui
 	return barrierPosition, nil
 }
 
-// awaitMove returns the sessions that have seen the announcement of a prepared move without vetoing it.
+// awaitMove archives a prepared move, and returns the sessions that have seen its announcement without vetoing it.
 func (r *readerTable) awaitMove(c *call, transactionID string) ([]*api.LeaseHolder, *api.HubError) {
 	prepared := r.transactions.findPrepared(transactionID)
 	if prepared == nil || prepared.position == 0 {
 		return nil, state.NewError(api.HubError_UNAVAILABLE, "the leader of shard %d changed during the move, and a veto may be lost", c.Machine.Shard)
+	}
+	// Also in the coordinator: offices can make a lost directory again only under its first name, so the archive must have it before they see another.
+	if err := c.awaitArchive(); err != nil {
+		return nil, err
 	}
 	if _, err := r.awaitBarrier(c, prepared.position); err != nil {
 		return nil, err
