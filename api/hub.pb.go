@@ -2233,6 +2233,8 @@ type AcquireRequest struct {
 	ReleasedFence uint64 `protobuf:"varint,172,opt,name=released_fence,json=releasedFence,proto3" json:"released_fence,omitempty"` // of key, by a release that this request may overtake; the request then waits in the queue
 	// If not 0, the request serves a commit and no user, and the entries of its response have at most this size.
 	MaxChangeBytes uint32 `protobuf:"varint,180,opt,name=max_change_bytes,json=maxChangeBytes,proto3" json:"max_change_bytes,omitempty"`
+	// How many requests for leases this primary has given up. One that arrives after a higher count of its generation is refused.
+	AbandonedCount uint64 `protobuf:"varint,190,opt,name=abandoned_count,json=abandonedCount,proto3" json:"abandoned_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2368,6 +2370,13 @@ func (x *AcquireRequest) GetReleasedFence() uint64 {
 func (x *AcquireRequest) GetMaxChangeBytes() uint32 {
 	if x != nil {
 		return x.MaxChangeBytes
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetAbandonedCount() uint64 {
+	if x != nil {
+		return x.AbandonedCount
 	}
 	return 0
 }
@@ -6866,7 +6875,7 @@ const file_hub_proto_rawDesc = "" +
 	"OfficeList\x12\x18\n" +
 	"\aoffices\x18\x01 \x03(\tR\aoffices\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12#\n" +
-	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xb7\x04\n" +
+	"\rclosure_count\x18\x03 \x01(\x04R\fclosureCount\"\xe1\x04\n" +
 	"\x0eAcquireRequest\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x1e\n" +
 	"\n" +
@@ -6886,7 +6895,8 @@ const file_hub_proto_rawDesc = "" +
 	"\n" +
 	"is_for_set\x18\xab\x01 \x01(\bR\bisForSet\x12&\n" +
 	"\x0ereleased_fence\x18\xac\x01 \x01(\x04R\rreleasedFence\x12)\n" +
-	"\x10max_change_bytes\x18\xb4\x01 \x01(\rR\x0emaxChangeBytes\"\xb5\x02\n" +
+	"\x10max_change_bytes\x18\xb4\x01 \x01(\rR\x0emaxChangeBytes\x12(\n" +
+	"\x0fabandoned_count\x18\xbe\x01 \x01(\x04R\x0eabandonedCount\"\xb5\x02\n" +
 	"\x0fAcquireResponse\x12&\n" +
 	"\x06grants\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06grants\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x1f\n" +
