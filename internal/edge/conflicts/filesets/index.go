@@ -244,13 +244,17 @@ func (i *Index) StartMemberProbe(edited *edits.Session) {
 	}
 }
 
-// findOtherMembers runs without the mutex, and sets hasOtherMembers.
+// findOtherMembers is called without the mutex, and sets hasOtherMembers.
 func (i *Index) findOtherMembers(edited *edits.Session, probe *memberProbe) {
 	entries, _ := i.catalog.ListSetEntries(namespace.NewSetID(edited.Key(), false), maxProbedMembers)
 	for _, name := range append(i.config.Patterns.ListLikelyCompanions(edited.Key().Name), edited.Key().Name) {
 		delete(entries, name)
 	}
-	maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool { return entry.GetInode() == nil || !i.CanBeMember(entry) })
+	if len(entries) > 0 {
+		i.monitor.Run(func() {
+			maps.DeleteFunc(entries, func(_ string, entry *api.Entry) bool { return entry.GetInode() == nil || !i.CanBeMember(entry) })
+		})
+	}
 	probe.hasOtherMembers.Store(len(entries) > 0)
 }
 
