@@ -93,6 +93,7 @@ func (r *Resolver) ResolveConflict(request admin.ResolveRequest) (admin.ResolveR
 }
 
 // findConflict returns the file set of the unresolved conflict with a copy or an original at sharePath, and its index in it.
+// The path of a document directory stands for its first member.
 func (r *Resolver) findConflict(sharePath string) (members []*api.Conflict, index int, err error) {
 	conflicts, page := r.view.ReadConflicts(admin.ConflictsRequest{Path: sharePath})
 	if page.HubError != "" {
@@ -100,6 +101,12 @@ func (r *Resolver) findConflict(sharePath string) (members []*api.Conflict, inde
 	}
 	matchCount := 0
 	for _, set := range groupBySet(conflicts) {
+		if copyRoot, originalRoot := findTreeRoots(set); copyRoot != "" && share.IsSamePath(copyRoot, sharePath) {
+			return set, 0, nil
+		} else if copyRoot != "" && share.IsSamePath(originalRoot, sharePath) {
+			members, index, matchCount = set, 0, matchCount+1
+			continue
+		}
 		for memberIndex, member := range set {
 			if share.IsSamePath(member.GetCopyPath(), sharePath) {
 				return set, memberIndex, nil
