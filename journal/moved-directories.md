@@ -4,7 +4,7 @@
 lost files to a cut-off office's deletions, and a set that was saved partly by handle and partly by path was mixed in both directories. Two independent tests showed it on the real program.
 
 **Decision.** Each record stores the path by which its user reached the directory. If the edit may precede the reopening of an expired lease session, the filer compares that path with the hub's before it commits.
-If another office has changed it, the request marks each deletion that is no rename within the moved directories, and each file set. The hub treats those as contested by its usual rules.
+If another office has changed it, the request marks each deletion that is [no rename](bugs/discarded-deletion-is-not-listed.md), and each file set. The hub treats those as contested by its usual rules.
 A set without a file from before the edit is not contested, and neither is a single file's save.
 
 | Option | Why not |
@@ -20,6 +20,6 @@ These were compared by reading the code, and only the chosen one was built.
 **A wrong guess.** Recording the lost edit at the handle's close seemed enough, because a client that has an older version open already makes a visible copy. That rule looks only at files that have lost their names,
 and a scenario with a second handle still replaced the other office's file.
 
-**Cost.** The path's bytes in each record of the log. A discarded deletion is not listed, like any other contested one. `plan.dwg` beside `plan.pdf` is a set, so its save becomes a copy instead of following the directory.
+**Cost.** The path's bytes in each record of the log. `plan.dwg` beside `plan.pdf` is a set, so its save becomes a copy instead of following the directory.
 
 The first version [took several harmless cases for foreign moves](bugs/moved-directory-contests-wrong-changes.md).

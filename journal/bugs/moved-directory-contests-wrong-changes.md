@@ -13,4 +13,4 @@
 **Cost.** One more record for each moved directory, kept for 7 days, and one round trip for each new subdirectory that receives a file in a moved directory.
 
 **What remains, from reading the code.** A second move during the outage does not contest the changes made through a working directory with a stale path.
-An own move of a directory during the upload still excuses another office's move above it. A move into a new directory beside the file's own still acts as a copy.
+An own move of a directory during the upload still excuses another office's move above it.

@@ -66,6 +66,7 @@ const (
 	causePermissions = "permissions"
 	causeLeaseLost   = "lease-lost"
 	causeRecovery    = "recovery"
+	causeDeletion    = "deletion"
 )
 
 // Fault types.

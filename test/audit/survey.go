@@ -113,6 +113,9 @@ func surveyHub(binary string, mount mountShare) error {
 	group.SetLimit(surveyConcurrency)
 	var databaseCopyPaths []string
 	for _, conflict := range conflicts {
+		if conflict.Cause == causeDeletion {
+			continue // its copy is a version that has stayed, and keeps no save
+		}
 		if path.Ext(conflict.CopyPath) == databaseExtension {
 			databaseCopyPaths = append(databaseCopyPaths, conflict.CopyPath)
 		}

@@ -41,6 +41,19 @@ func MarkContentsToKeep(records []*oplog.Record, mutations []*api.Mutation) {
 	}
 }
 
+// MarkDeletionsToReport sets MustBeReported on the last of the mutations of each name, if that removes a file from before them.
+// Owner files and the indexes of write-ahead logs hold no work.
+func MarkDeletionsToReport(mutations []*api.Mutation, patterns *namepattern.Patterns) {
+	for index, deletion := range mutations {
+		key := namespace.DecodeKey(deletion.GetKey())
+		if deletion.GetInode() != nil || patterns.IsOwnerFile(key.Name) || namespace.IsSharedMemoryName(key.Name) {
+			continue
+		}
+		hasKey := func(other *api.Mutation) bool { return namespace.DecodeKey(other.GetKey()) == key }
+		deletion.MustBeReported = !slices.ContainsFunc(mutations[index+1:], hasKey) && mutations[slices.IndexFunc(mutations, hasKey)].GetBaseVersionId() != ""
+	}
+}
+
 // IsFalseBackup reports whether the mutation of a companion puts a file that is neither an owner file nor renamed from its document.
 func IsFalseBackup(mutation *api.Mutation, patterns *namepattern.Patterns) bool {
 	return mutation.GetInode() != nil && !mutation.GetInode().GetBackup() && !patterns.IsOwnerFile(mutation.GetKey().GetName())

@@ -109,6 +109,7 @@ func (r *Replayer) Replay(records []*oplog.Record) (isApplied bool, err error) {
 		mutation.Companion = false // the hub applies no companion without its fence
 	}
 	MarkContentsToKeep(records, request.GetMutations())
+	MarkDeletionsToReport(request.GetMutations(), r.patterns)
 	switch err := sendSalvage(r.config, records, request); {
 	case err == nil:
 		for _, record := range records {

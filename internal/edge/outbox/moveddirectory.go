@@ -33,11 +33,7 @@ func (p *Preparer) contestMovedDirectories(group *oplog.Group, mutations []*api.
 			return nil, err
 		}
 	}
-	isBeneathMove, err := p.addNewSubdirectories(group, isMoved)
-	if err != nil {
-		return nil, err
-	}
-	MarkContestedDeletions(group.Records, mutations, isBeneathMove, p.config.Patterns)
+	MarkContestedDeletions(group.Records, mutations, isMoved, p.config.Patterns)
 	for _, record := range group.Records {
 		switch id, isMember := record.SetID(); {
 		case !isMember || !isMoved[id.DirectoryID] || isLockFile(record.Key(), p.config.Patterns):
@@ -54,7 +50,7 @@ func (p *Preparer) contestMovedDirectories(group *oplog.Group, mutations []*api.
 func MarkContestedDeletions(records []*oplog.Record, mutations []*api.Mutation, isMoved map[string]bool, patterns *namepattern.Patterns) {
 	for index, record := range records {
 		mutations[index].IsContestedDeletion = isMoved[record.Key().DirectoryID] && !record.IsTemporary && record.RemovedDirectoryID == "" &&
-			!isLockFile(record.Key(), patterns) && removesFile(mutations, index, isMoved)
+			!isLockFile(record.Key(), patterns) && removesFile(mutations, index)
 	}
 }
 
@@ -121,24 +117,6 @@ func (p *Preparer) followsOwnMoves(directoryID, formerPath string, lookup *api.L
 	return slices.Contains(reachedPaths, presentPath)
 }
 
-// addNewSubdirectories may block. It returns isMoved with the directories of the outage that lie beneath a moved one and receive a file from one.
-func (p *Preparer) addNewSubdirectories(group *oplog.Group, isMoved map[string]bool) (map[string]bool, error) {
-	isBeneathMove := maps.Clone(isMoved)
-	for _, record := range group.Records {
-		directoryID := record.Key().DirectoryID
-		if _, isChecked := isBeneathMove[directoryID]; isChecked || record.Mutation.GetDirectoryPath() != "" ||
-			!isMoved[record.Mutation.GetInode().GetOrigin().GetKey().GetDirectoryId()] {
-			continue
-		}
-		response, err := p.hubCalls.Call(&call.Operation{}, p.hub.GetShard(directoryID), NewPathRequest(directoryID), hubcall.CallTimeout)
-		if err != nil {
-			return nil, err
-		}
-		isBeneathMove[directoryID] = slices.ContainsFunc(response.GetLookup().GetPath(), func(link *api.Key) bool { return isMoved[link.GetDirectoryId()] })
-	}
-	return isBeneathMove, nil
-}
-
 // isSingleFile reports whether set is known to have one file, apart from the names that group creates and deletes.
 func (p *Preparer) isSingleFile(set *api.FileSet, group *oplog.Group) bool {
 	isPersistent, hasBase := map[string]bool{}, map[string]bool{}
@@ -155,8 +133,8 @@ func (p *Preparer) isSingleFile(set *api.FileSet, group *oplog.Group) bool {
 	return len(isPersistent) < 2 && !set.GetIsSparse() && p.catalog.IsListed(set.GetDirectoryId())
 }
 
-// removesFile reports whether the mutation at index is the last of its name, and takes a file from before the group out of directories.
-func removesFile(mutations []*api.Mutation, index int, directories map[string]bool) bool {
+// removesFile reports whether the mutation at index is the last of its name, and leaves a file from before the group under no name.
+func removesFile(mutations []*api.Mutation, index int) bool {
 	removal, key := mutations[index], namespace.DecodeKey(mutations[index].GetKey())
 	if removal.GetInode() != nil || removal.GetCompanion() || len(listLaterMutations(mutations, index)) > 0 {
 		return false
@@ -167,7 +145,7 @@ func removesFile(mutations []*api.Mutation, index int, directories map[string]bo
 		if origin == nil || namespace.DecodeKey(origin.GetKey()) != key && !isRenamedVersion[origin.GetVersionId()] {
 			continue
 		}
-		if directories[placement.GetKey().GetDirectoryId()] && !slices.ContainsFunc(listLaterMutations(mutations, position), isDeletion) {
+		if !slices.ContainsFunc(listLaterMutations(mutations, position), isDeletion) {
 			return false
 		}
 		isRenamedVersion[placement.GetVersionId()] = true

@@ -117,6 +117,7 @@ func (p *Preparer) setCommitFlags(records []*oplog.Record, mutations []*api.Muta
 	p.followSplitFileIDs(mutations)
 	appender.PairMoves(mutations)
 	committer.MarkContentsToKeep(records, mutations)
+	committer.MarkDeletionsToReport(mutations, p.config.Patterns)
 }
 
 // prepareNewDirectory may block. It gives a directory its final ID, and its directory lease before anybody can learn of it.

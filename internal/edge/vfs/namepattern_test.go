@@ -142,7 +142,8 @@ func TestRenameOfACommittedTemporaryFileToAContestedNewNameIsKept(t *testing.T) 
 		f.cutUntilRegrant()
 		f.perth.as(2).write("notes.txt", "theirs")
 		f.healAndCommit()
-		require.Equal(t, []string{"mine"}, f.readConflictCopies())
+		require.Equal(t, []string{"mine", "mine"}, f.readConflictCopies())
+		require.Equal(t, []string{"mine"}, f.readListedCopies()) // of the source, which stays
 	})
 }
 

@@ -23,7 +23,8 @@ func TestFileThatTwoOfficesMoveAcrossAnOutageBecomesTwoIndependentFiles(t *testi
 		bob.rename("mail.eml", "perth.eml")
 		f.healAndCommit()
 		f.requireTree(map[string]string{"leeds.eml": "mail", "perth.eml": "mail"})
-		require.Equal(t, []string{"mail"}, f.readConflictCopies())
+		require.Equal(t, []string{"mail", "mail"}, f.readConflictCopies())
+		require.Equal(t, []string{"mail"}, f.readListedCopies()) // of the source, which stays as perth.eml
 		alice.revise("leeds.eml", "reply")
 		f.requireTree(map[string]string{"leeds.eml": "reply", "perth.eml": "mail"})
 	})

@@ -113,6 +113,7 @@ func (a *groupApplier) applyRequest(request *api.CommitRequest, otherShard verdi
 		a.setCopies.completeSetCopies()
 	}
 	a.permissions.keepPermissions()
+	a.listDiscardedDeletions()
 }
 
 // checkFence reports whether the fence of m is current, or was when the group was first applied or prepared.

@@ -38,7 +38,7 @@ func formatListedKey(copyKey namespace.Key, listed *api.Entry) string {
 // The journals of a database are listed beside it.
 func (w *copyWriter) listVersion(key namespace.Key, version *api.Entry, cause api.Conflict_Cause, journals ...*api.Entry) {
 	author, saveTime := getAuthor(version), time.Unix(0, cmp.Or(version.SaveTime, version.Inode.ModifyTime))
-	if cause == api.Conflict_PERMISSIONS { // the user who must repeat the change
+	if cause == api.Conflict_PERMISSIONS || cause == api.Conflict_DELETION { // the user who must repeat the change
 		author = version.User
 	}
 	var spelling string

@@ -133,6 +133,8 @@ func (s *simulation) checkFinalState() {
 	}
 	request := &api.ListConflictsRequest{IncludeResolved: true, Limit: 1000}
 	final.conflicts = s.readHub(&api.HubRequest{Body: &api.HubRequest_ListConflicts{ListConflicts: request}}).GetListConflicts().GetConflicts()
+	// The copy of a discarded deletion holds no save of its user, and must not count as having kept one.
+	final.conflicts = slices.DeleteFunc(final.conflicts, func(conflict *api.Conflict) bool { return conflict.GetCause() == api.Conflict_DELETION })
 	s.tracef("sim", "final tree: %v", final.files)
 	for _, name := range listNames(final.files) {
 		// A file that a user has saved under such a name is no backup.

@@ -30,6 +30,7 @@ var explanations = map[api.Conflict_Cause]string{
 	api.Conflict_RECOVERY:        "The save was interrupted or its file had been replaced, so the copy may be incomplete.",
 	api.Conflict_PERMISSIONS:     "Permissions that were set during an outage did not take effect as set.",
 	api.Conflict_RESTORED_BACKUP: "The edit began before the hub was restored from a backup.",
+	api.Conflict_DELETION:        "The file was not deleted or renamed away, because another office had changed, moved or locked it. Repeat that if it is still needed.",
 }
 
 // ShowConflicts is ListConflicts, and notes the revisions that it shows, for ResolveConflict.
