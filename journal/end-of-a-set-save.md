@@ -14,6 +14,7 @@ The commit and the branch consult that record. A new primary rebuilds it from th
 | Commit a save on a branch at once, since no reader waits for it | Rejected. The branch ends with its last commit, so the rest of a paused save would replace the original. |
 | Send a failed save to a copy at once | Rejected. Its repetition would follow the branch, and never take effect. |
 | Let a failed save wait for its repetition, and then send it to a copy | Built in bbafa3db, and undone. It [diverted other changes too](bugs/failed-save-diverts-later-changes.md). |
+| Let a failed save wait for its repetition, and then commit it | [Chosen](bugs/failed-save-leaves-mixed-set.md). |
 | Let `wait-committed` pass over a failed save whose members are open | Tried. It reported success with an acknowledged 4 MiB still in the office. |
 
 The first version also counted a viewer's named stream as a step, which kept its leases for 10 s.
@@ -30,10 +31,12 @@ The first row is also the time in which an outage keeps a save in its office. So
 That save takes effect when the link returns, unless another office has edited the set after the term. A lone file with a member's suffix, such as a `.dbf` or `.map`, has the same delay.
 
 **What remains.** A pause of over 10 s, a pause of over 0.3 s while all members are closed and another office asks, and a program that stops between two members all look like a finished edit. `long_pause_splits_save_of_set` shows the first.
+No timeout fixes that. In one history a program saves and closes `roads.shp`, and has finished, so the save must commit. In another it makes the same calls, and saves `roads.dbf` just after the timeout, so it must not.
+Up to the commit the filer has seen the same calls at the same times.
 
 ## Effects of the delay
 
-An independent test found three, which are open. Each script is an expected failure.
+An independent test found three. The [second and third](bugs/set-wait-delays-restriction-and-move.md) are fixed.
 
 | Script | Effect |
 |---|---|

@@ -6,6 +6,6 @@
 
 **Cause.** As for [any failed member](failed-save-leaves-mixed-set.md), nothing tells the rest of its set.
 
-**Fix.** None; the bug is open. In b1a3ec2c and 18b60f2f a refusal sent the other members to a copy, by a mechanism that [was undone](failed-save-diverts-later-changes.md).
+**Fix, in part.** A refused write counts as a failed member, whatever the order of the closes, so the others wait for the repetition, with the same limits. In b1a3ec2c and 18b60f2f they went to a copy, which [was undone](failed-save-diverts-later-changes.md).
 
-**Test.** `refused_member_splits_file_set` is an expected failure.
+**Test.** `refused_member_splits_file_set`. It watches for 20 s, so it does not show the end of the wait; `unrepeated_save_leaves_mixed_set` does.

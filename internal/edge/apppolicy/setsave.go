@@ -1,6 +1,7 @@
 package apppolicy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -42,6 +43,10 @@ type setSaves struct {
 	sets    *filesets.Index
 	config  *host.Config
 	bySaver *simplelru.LRU[setSaver, *setSave]
+	// failures has the documents whose last save is known to be incomplete.
+	failures *simplelru.LRU[filesets.DocumentID, *memberFailure]
+	// finished has the documents that were restricted or moved since their last step.
+	finished *simplelru.LRU[filesets.DocumentID, struct{}]
 	// hastenTimes has, by UID, the time up to which saves do not wait for a further member.
 	hastenTimes map[uint32]time.Duration
 }
@@ -51,6 +56,8 @@ func newSetSaves(config *host.Config, hints *idletime.Tracker, monitor *monitor.
 	saves.bySaver, _ = simplelru.NewLRU(maxSetSaves, func(_ setSaver, evicted *setSave) { // fails only for a size below 1
 		hints.Stop(&evicted.timer, monitor.Now())
 	})
+	saves.failures, _ = simplelru.NewLRU[filesets.DocumentID, *memberFailure](maxSetSaves, nil)
+	saves.finished, _ = simplelru.NewLRU[filesets.DocumentID, struct{}](maxSetSaves, nil)
 	return saves
 }
 
@@ -75,9 +82,31 @@ func (s *setSaves) hasSetLease(key namespace.Key) bool {
 }
 
 // NoteSetStep precedes the append of record. A change of only named streams, such as a viewer makes, is no step.
+// The restriction of a committed member ends the saves of its document, because it commits with them.
 func (p *Policy) NoteSetStep(record *oplog.Record) {
 	if previous, inode := p.tree.GetView(record.Key()).Inode, record.Mutation.GetInode(); previous == nil || inode == nil || nodes.GetContentID(previous) != nodes.GetContentID(inode) {
 		p.addSetStep(record, false)
+	} else if key := record.Key(); record.Mutation.GetIsRestriction() && p.setSaves.hasSetLease(key) && p.catalog.Get(key).GetInode() != nil {
+		p.setSaves.finishSaves(p.sets.FindDocumentID(key))
+	}
+}
+
+// finishSaves lets the saves of document so far commit without waiting for a further member.
+func (s *setSaves) finishSaves(document filesets.DocumentID) {
+	s.finished.Add(document, struct{}{})
+	s.failures.Remove(document)
+}
+
+// FinishSetSavesBeneath precedes the move of the directory at source, which has directoryID. The move ends the saves beneath it,
+// unless it is itself a step in the save of a document directory.
+func (p *Policy) FinishSetSavesBeneath(source namespace.Key, directoryID string) {
+	if p.log.Len() == 0 || p.sets.FindDocumentRoot(source.DirectoryID) != nil {
+		return
+	}
+	for _, save := range p.setSaves.bySaver.Values() {
+		if key := save.timer.Key(); p.log.GetLast(key) != nil && slices.Contains(p.nodes.GetDirectoryByID(key.DirectoryID).ListAncestorIDs(), directoryID) {
+			p.setSaves.finishSaves(p.sets.FindDocumentID(key))
+		}
 	}
 }
 
@@ -117,6 +146,12 @@ func (p *Policy) addSetStep(record *oplog.Record, followsPause bool) {
 	if record.Draft.GetSize() > 0 { // a member that is emptied or deleted has its contents still to come
 		save.members[key] = true
 	}
+	if failure, _ := p.setSaves.failures.Peek(saver.document); failure != nil && failure.isEndedBy(record, now) {
+		p.setSaves.failures.Remove(saver.document)
+	} else if failure != nil {
+		failure.awaitsStep = false
+	}
+	p.setSaves.finished.Remove(saver.document)
 	p.hints.Stop(&save.timer, now)
 	save.timer = idletime.Timer{Purpose: idletime.ForSetSave, DirectoryID: key.DirectoryID, Name: key.Name, UID: saver.uid}
 	save.client, save.stepTime = filesystem.ClientID(record.Mutation.GetClient()), now
@@ -138,12 +173,13 @@ func (p *Policy) MaySetSaveContinue(record *oplog.Record) bool {
 	uid := record.Mutation.GetUser().GetUid()
 	hastenTime, isHastened := p.setSaves.hastenTimes[uid]
 	save := p.setSaves.findSetSave(record.Key(), uid)
-	return save != nil && (!isHastened || save.stepTime > hastenTime)
+	return save != nil && (!isHastened || save.stepTime > hastenTime) && !p.setSaves.finished.Contains(p.sets.FindDocumentID(record.Key()))
 }
 
 // HastenSetSaves precedes a wait for record on behalf of a lock that its user has since taken or released, which marks the end of that user's saves.
 func (p *Policy) HastenSetSaves(record *oplog.Record) {
-	if !record.Group().IsSealed && p.MaySetSaveContinue(record) {
+	if !record.Group().IsSealed && (p.MaySetSaveContinue(record) || p.AwaitsRepeatedSave(record)) {
+		p.setSaves.failures.Remove(p.sets.FindDocumentID(record.Key()))
 		p.setSaves.hastenTimes[record.Mutation.GetUser().GetUid()] = p.monitor.Now()
 		p.dispatcher.WakeQuietSets()
 	}

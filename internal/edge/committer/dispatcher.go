@@ -46,6 +46,8 @@ type Office interface {
 	GetSetActivity(record *oplog.Record) SetActivity
 	// MaySaveContinue reports whether the user of record has saved a member of its set so recently that another may follow.
 	MaySaveContinue(record *oplog.Record) bool
+	// AwaitsRepeatedSave reports whether record precedes a failed member of its set, which its user may still save.
+	AwaitsRepeatedSave(record *oplog.Record) bool
 	// StartUpload begins to upload the bytes of record, whose commit is delayed.
 	StartUpload(record *oplog.Record)
 	// CanDelayCommit reports whether saves of byteCount bytes may stay uncommitted for longer than maxSetDelay.

@@ -57,7 +57,9 @@ func (o *office) IsFeedBehind(namespace.Key) bool { return o.isFeedBehind }
 func (*office) CanDelayCommit(uint64) bool { return true }
 
 func (*office) MaySaveContinue(*oplog.Record) bool { return false }
-func (*office) StartUpload(*oplog.Record)          {}
+
+func (*office) AwaitsRepeatedSave(*oplog.Record) bool { return false }
+func (*office) StartUpload(*oplog.Record)             {}
 
 func (*office) IsBehindEarlierSaves(*oplog.Record) bool { return false }
 func (*office) HasSharedWriter(*oplog.Record) bool      { return false }

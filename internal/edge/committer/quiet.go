@@ -3,19 +3,16 @@ package committer
 // A save that seems complete may only have paused. Its bytes are uploaded at once, and its commit waits while the office allows.
 
 import (
-	"slices"
 	"time"
 
-	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 )
 
 // quietPollInterval replaces pollInterval for such a save. A copy of a tree can have thousands of them.
 const quietPollInterval = 500 * time.Millisecond
 
-// isQuiet reports whether the save in groups may only have paused. That wait ends before the deadline of state, so that a set which is
-// saved again and again still commits in a gap between two saves.
-func (d *Dispatcher) isQuiet(groups []*oplog.Group, state *groupState, now time.Duration) bool {
+// mayDelaySave reports whether the save in groups may stay uncommitted although no further member is being written.
+func (d *Dispatcher) mayDelaySave(groups []*oplog.Group) bool {
 	var byteCount uint64
 	var latest *oplog.Group
 	for _, group := range groups {
@@ -23,11 +20,16 @@ func (d *Dispatcher) isQuiet(groups []*oplog.Group, state *groupState, now time.
 			latest = group
 		}
 	}
-	if latest.IsSealed && !latest.IsFull() { // a restore knows where its save ends
-		return false
+	return (!latest.IsSealed || latest.IsFull()) && d.office.CanDelayCommit(byteCount) // a restore knows where its save ends
+}
+
+// resetDeadlines gives the repetition of the failed save in groups as much time as a new save has.
+func (d *Dispatcher) resetDeadlines(groups []*oplog.Group) {
+	for _, group := range groups {
+		if state := d.getState(group); state != nil {
+			state.setDeadline, state.memberCount = 0, 0
+		}
 	}
-	return slices.ContainsFunc(listLatestSaves(groups), d.office.MaySaveContinue) && d.office.CanDelayCommit(byteCount) &&
-		now < d.advanceDeadline(state, groups, now)-idletime.SetSaveGap
 }
 
 // awaitQuietSet arranges for an examination of group after quietPollInterval, and for the upload of together.

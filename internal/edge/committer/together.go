@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/idletime"
 	"leasefs/internal/edge/oplog"
 )
 
@@ -77,12 +78,18 @@ func (d *Dispatcher) gatherSets(group *oplog.Group, otherSets []namespace.SetID,
 	if slices.ContainsFunc(all, (*oplog.Group).IsFull) {
 		documentGap = maxDocumentGap
 	}
-	isIncomplete = isIncomplete || slices.ContainsFunc(listLatestSaves(all), func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
+	latestSaves := listLatestSaves(all)
+	isIncomplete = isIncomplete || slices.ContainsFunc(latestSaves, func(record *oplog.Record) bool { return d.expectsMember(record, now, documentGap) })
 	switch {
 	case group.Transfer.IsAwaited.Load():
+	case slices.ContainsFunc(latestSaves, d.office.AwaitsRepeatedSave) && d.mayDelaySave(all):
+		d.resetDeadlines(all)
+		d.awaitQuietSet(group, state, together, now)
+		return nil
 	case isIncomplete && now < d.advanceDeadline(state, all, now):
 		return nil
-	case d.isQuiet(all, state, now):
+	// This wait ends before the deadline, so that a set which is saved again and again still commits in a gap between two saves.
+	case slices.ContainsFunc(latestSaves, d.office.MaySaveContinue) && d.mayDelaySave(all) && now < d.advanceDeadline(state, all, now)-idletime.SetSaveGap:
 		d.awaitQuietSet(group, state, together, now)
 		return nil
 	}

@@ -141,6 +141,11 @@ func (s *Scheduler) MaySaveContinue(record *oplog.Record) bool {
 	return s.policy.MaySetSaveContinue(record)
 }
 
+// AwaitsRepeatedSave implements committer.Office.
+func (s *Scheduler) AwaitsRepeatedSave(record *oplog.Record) bool {
+	return s.policy.AwaitsRepeatedSave(record)
+}
+
 // CanDelayCommit leaves twice byteCount free for what is written during the upload.
 func (s *Scheduler) CanDelayCommit(byteCount uint64) bool {
 	_, freeBytes := s.config.Content.GetUsage()

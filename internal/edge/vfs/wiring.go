@@ -180,6 +180,7 @@ func startComponents(config *Config, shardCount uint32, isBeforeVersion4 bool) *
 	policy.RecoverSetSaves()
 	flushes.PublishFlushRecords()
 	editDriver.RecoverSessions()
+	flushes.NoteInterruptedSets()
 	fileLocks.ReturnInheritedLockLeases()
 
 	timerRouter.StartTimers()

@@ -76,6 +76,7 @@ func (m *Mover) MoveDirectory(op *call.Operation, source, destination *call.Name
 	if session := m.policy.FindSessionBeneath(directoryID, op.User); session != nil {
 		return &filesystem.BusyError{Refusal: session.NewRefusal()}
 	}
+	m.policy.FinishSetSavesBeneath(source.Key, directoryID)
 	if source.Key != destination.Key && m.tree.GetLiveInode(destination.Key) != nil {
 		return m.replaceDirectory(op, source, destination, noReplace)
 	}

@@ -157,7 +157,7 @@ func (s *Saver) Release(id filesystem.HandleID) {
 		closed := released.Node()
 		working := workingcopy.Get(closed)
 		if released.IsWriter() {
-			if released.BeginRelease() {
+			if s.flushes.NoteIncompleteMember(released); released.BeginRelease() {
 				if s.saveOnLastRelease(closed); !s.monitor.IsClosed() && !working.HasNewContent() && !working.IsSaving() {
 					s.checkpoints.DropCheckpoint(closed)
 				}

@@ -14,6 +14,7 @@ import (
 func (f *Flushes) FailSave(failed *nodes.Node, failure *workingcopy.SaveFailure) {
 	if !f.monitor.IsClosed() {
 		f.keepEmptiedVersion(failed)
+		f.noteFailedSet(failed)
 	}
 	if failed.Link() == nodes.LinkOrphaned {
 		workingcopy.Get(failed).SetFailure(failure) // it must not supersede a whole save in the recovery copy

@@ -60,6 +60,7 @@ func (f *Flushes) appendRecoveryRecord(saved *nodes.Node, inode *api.Inode, reco
 // DiscardWorkingCopy makes a recovery copy of a node's unsaved writes, and forgets them. The node's file still has them.
 func (f *Flushes) DiscardWorkingCopy(closed *nodes.Node) {
 	working := workingcopy.Get(closed)
+	f.noteFailedSet(closed)
 	f.markers.recordDiscardedSaves(closed)
 	if working.HasNewContent() && closed.Link() != nodes.LinkRemoved {
 		draft := closed.File().Snapshot()

@@ -12,7 +12,7 @@ import (
 
 // A quota or a block refuses a call before it changes a byte. The working copy is then as good as it was, so the refusal
 // belongs to the handle. It affects the file only if that has, or later gets, another part of the same save.
-// The save may have begun through another handle of the user, with an emptying.
+// The save may have begun through another handle of the user: with an emptying, or with another member of a file set.
 
 // refusal has the refused calls of a handle. The zero value has none.
 type refusal struct {
@@ -91,6 +91,7 @@ func (f *Flushes) noteRefusedWrite(writer *opens.Handle, offset int64, length in
 		*refused = refusal{cause: cause, start: offset}
 	}
 	refused.start, refused.end = min(refused.start, offset), max(refused.end, offset+int64(length))
+	f.NoteIncompleteMember(writer)
 }
 
 // NoteChangeAfterRefusal precedes a write of length bytes at offset, or a truncation to offset with a length of 0.
