@@ -67,8 +67,9 @@ type Config struct {
 	Logger         *slog.Logger // nil selects the default
 
 	// New sets the rest.
-	healthPassword string
-	minorVersion   int // of Samba 4
+	healthPassword   string
+	minorVersion     int // of Samba 4
+	modulesDirectory string
 }
 
 // listAccounts returns the local users and the account of the health check.
@@ -203,7 +204,7 @@ func formatEtcFiles(config *Config, hostName string, hostsFile []byte) map[strin
 	return map[string]string{
 		"passwd":        accounts,
 		"group":         fmt.Sprintf("root:x:0:\nnogroup:x:65534:\nleasefs-users:x:%d:\n", UserGID),
-		"nsswitch.conf": fmt.Sprintf("passwd: %s\ngroup: %[1]s\nhosts: %s\n", accountSources, hostSources),
+		"nsswitch.conf": fmt.Sprintf("passwd: %s %s\ngroup: %[2]s\nhosts: %s\n", formatPreloadServices(), accountSources, hostSources),
 		"hosts":         fmt.Sprintf("%s\n127.0.1.1 %s\n", hostsFile, hostName),
 	}
 }

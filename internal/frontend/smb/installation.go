@@ -27,7 +27,7 @@ var supportedMinorVersions = []int{17, 19, 22}
 
 var modulesDirectoryPattern = regexp.MustCompile(`MODULESDIR: (.+)`)
 
-// checkInstallation names the first program or module that config needs and the machine lacks.
+// checkInstallation names the first program or module that config needs and the machine lacks. It sets config.modulesDirectory.
 func checkInstallation(config *Config) (minorVersion int, err error) {
 	for _, program := range append(listDaemons(config), "net", "testparm") {
 		if _, err := exec.LookPath(program); err != nil {
@@ -52,13 +52,14 @@ func checkInstallation(config *Config) (minorVersion int, err error) {
 	if match == nil {
 		return 0, fmt.Errorf("smbd --build-options has no line %q", modulesDirectoryPattern)
 	}
+	config.modulesDirectory = string(match[1])
 	for _, module := range vfsModules {
-		if _, err := os.Stat(filepath.Join(string(match[1]), "vfs", module.Name+".so")); err != nil {
+		if _, err := os.Stat(filepath.Join(config.modulesDirectory, "vfs", module.Name+".so")); err != nil {
 			return 0, fmt.Errorf("the Samba module %s is missing; install the package %s: %w", module.Name, module.packages, err)
 		}
 	}
 	if config.Domain != nil {
-		if _, err := os.Stat(filepath.Join(string(match[1]), "..", "libnss_winbind.so.2")); err != nil {
+		if _, err := os.Stat(filepath.Join(config.modulesDirectory, "..", "libnss_winbind.so.2")); err != nil {
 			return 0, fmt.Errorf("the module that maps domain users is missing; install the package libnss-winbind: %w", err)
 		}
 	}

@@ -217,6 +217,9 @@ func (i *instance) assignIDRange(ctx context.Context) error {
 func (i *instance) startDaemon(program string) error {
 	command := exec.Command(program, "--foreground", "--no-process-group", "--configfile", configPath, "--log-basename", statePath+"/log")
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if program == "smbd" {
+		command.Env = makePreloadEnvironment()
+	}
 	if err := i.sandbox.runInside(command.Start); err != nil {
 		return err
 	}

@@ -179,6 +179,7 @@ func prepareMounts(config *Config, sections []section) error {
 	return errors.Join(
 		os.WriteFile(configPath, formatSambaConfig(config, sections), 0o644),
 		os.WriteFile(runPath+"/smbpasswd", formatPasswordFile(config.listAccounts()), 0o600),
+		linkPreloadedModules(config),
 		replaceEtc(formatEtcFiles(config, hostName, hostsFile)))
 }
 
