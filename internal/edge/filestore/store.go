@@ -89,9 +89,10 @@ func Open(config Config) (*Store, error) {
 	var err error
 	store.cache, err = cache.Open(cache.Config{
 		FS: config.FS, Directory: cacheDirectory, Limit: config.CacheSize, Logger: config.Logger,
-		HasSpace:     store.hasSpace,
-		IsStandby:    func() bool { return store.segments.GetRole() == content.RoleStandby },
-		GetRetention: func() cache.Retention { return store.retention.GetRetention() },
+		HasSpace:        store.hasSpace,
+		IsStandby:       func() bool { return store.segments.GetRole() == content.RoleStandby },
+		GetLastSaveTime: func() time.Time { return store.segments.GetLastUseTime() },
+		GetRetention:    func() cache.Retention { return store.retention.GetRetention() },
 	})
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +54,9 @@ type Config struct {
 	GetRetention func() Retention
 	// IsStandby, if set, reports that nobody is expected to read new chunks.
 	IsStandby func() bool
-	Logger    *slog.Logger
+	// GetLastSaveTime, if set, returns when a save has last written or fsynced bytes.
+	GetLastSaveTime func() time.Time
+	Logger          *slog.Logger
 }
 
 // Retention says which chunks an eviction keeps, by hash prefix. Together they fill at most 4/5 of the limit.

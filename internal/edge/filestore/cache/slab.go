@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -32,6 +33,11 @@ const (
 	fixedHeaderSize    = 10
 	maxHeaderSize      = 256
 	entrySize          = 16 + 4*chunk.FeatureCount
+
+	// maxSaveCallGap covers the time between two calls of one save.
+	maxSaveCallGap = 20 * time.Millisecond
+	// savePauseFactor leaves the cache a quarter of the time of a disk that saves would keep busy.
+	savePauseFactor = 3
 )
 
 var (
@@ -75,10 +81,23 @@ func (q *queue) closeActive() {
 func (c *Cache) startWriteback(q *queue, offset uint32) {
 	start, end := offset-offset%writebackSize, q.dataSize-q.dataSize%writebackSize
 	if start < end && q.dataFile.Fd() != vfs.InvalidFd {
-		_ = unix.SyncFileRange(int(q.dataFile.Fd()), 0, int64(end), unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // affects only speed
+		waitStartTime := time.Now()
+		_ = unix.SyncFileRange(int(q.dataFile.Fd()), 0, int64(end), unix.SYNC_FILE_RANGE_WAIT_BEFORE) // affects only speed
+		c.yieldToSaves(waitStartTime)
+		_ = unix.SyncFileRange(int(q.dataFile.Fd()), 0, int64(end), unix.SYNC_FILE_RANGE_WRITE) // likewise
 		if start > 0 && c.config.IsStandby != nil && c.config.IsStandby() {
 			_ = unix.Fadvise(int(q.dataFile.Fd()), 0, int64(start), unix.FADV_DONTNEED) // likewise
 		}
+	}
+}
+
+// yieldToSaves follows a wait for the disk, and leaves the disk to the saves since waitStartTime until they end. Each of their
+// further fsyncs would wait behind another range. The pause is proportional to the wait, so a disk that keeps up causes none.
+func (c *Cache) yieldToSaves(waitStartTime time.Time) {
+	deadline := time.Now().Add(savePauseFactor * time.Since(waitStartTime))
+	for checkTime := waitStartTime; c.config.GetLastSaveTime != nil && c.config.GetLastSaveTime().After(checkTime) && time.Now().Before(deadline); {
+		checkTime = time.Now()
+		time.Sleep(min(maxSaveCallGap, time.Until(deadline)))
 	}
 }
 

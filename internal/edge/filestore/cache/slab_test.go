@@ -3,6 +3,8 @@ package cache
 import (
 	"crypto/sha256"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +40,23 @@ func FuzzDecodeRecord(f *testing.F) {
 			require.Len(t, data, int(ref.Length))
 		}
 	})
+}
+
+func TestWritebackPausesOnlyForSavesAndInProportionToItsWait(t *testing.T) {
+	const slowWait = 100 * time.Millisecond
+	for name, test := range map[string]struct{ diskWait, saveEnd, expectedPause time.Duration }{ // saveEnd counts from the start of the wait
+		"earlier save":         {slowWait, -time.Millisecond, 0},
+		"save within the wait": {slowWait, slowWait / 2, maxSaveCallGap},
+		"save that continues":  {slowWait, slowWait + 3*maxSaveCallGap, 4 * maxSaveCallGap},
+		"endless saves":        {slowWait, time.Hour, savePauseFactor * slowWait},
+		"fast disk":            {0, time.Hour, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			c := &Cache{config: Config{GetLastSaveTime: func() time.Time { return startTime.Add(min(test.saveEnd, time.Since(startTime))) }}}
+			time.Sleep(test.diskWait)
+			c.yieldToSaves(startTime)
+			require.Equal(t, test.expectedPause, time.Since(startTime)-test.diskWait, name)
+		})
+	}
 }

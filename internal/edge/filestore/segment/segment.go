@@ -119,6 +119,7 @@ func (s *Segment) getEndLocked() uint64 {
 
 // Append adds data in memory and returns its offset. It performs no I/O.
 func (s *Segment) Append(data []byte) (offset uint64) {
+	s.store.recordUse()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	offset = s.getEndLocked()

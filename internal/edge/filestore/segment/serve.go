@@ -62,6 +62,7 @@ func (s *Store) serveWrite(write *api.SegmentWrite, isComplete bool) (blockCount
 	if err := validateRange(write.SegmentId, write.FirstBlock, uint64(len(write.Blocks)/BlockSize)); err != nil {
 		return 0, err
 	}
+	s.recordUse()
 	segment := s.Acquire(write.SegmentId)
 	defer segment.Release()
 	if validCount := segment.countValidBlocks(write.FirstBlock, write.Blocks); validCount*BlockSize != uint64(len(write.Blocks)) {

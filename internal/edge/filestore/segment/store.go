@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -46,6 +48,8 @@ type Store struct {
 	spares        spareList
 	bufferedCount atomic.Int64 // of segments with isBuffered
 	queuedBytes   atomic.Int64 // of all segments
+	syncCount     atomic.Int64 // of the fsyncs in progress
+	lastUseTime   atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	segments     map[string]*Segment
@@ -97,6 +101,16 @@ func (s *Store) getPath(id string) string {
 		id = "invalid" // no such file, so the segment is absent
 	}
 	return s.config.FS.PathJoin(s.config.Directory, id)
+}
+
+func (s *Store) recordUse() { s.lastUseTime.Store(new(time.Now())) }
+
+// GetLastUseTime returns when bytes were last appended, received or fsynced. That is now during an fsync.
+func (s *Store) GetLastUseTime() time.Time {
+	if s.syncCount.Load() > 0 {
+		return time.Now()
+	}
+	return *cmp.Or(s.lastUseTime.Load(), &time.Time{})
 }
 
 // Create returns a reference to a new segment to which this process can append. It performs no I/O.

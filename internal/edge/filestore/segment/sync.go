@@ -15,6 +15,9 @@ func (s *Segment) sync(blockCount uint64) error {
 	if s.getState().syncedCount >= blockCount {
 		return nil
 	}
+	s.store.syncCount.Add(1)
+	defer s.store.syncCount.Add(-1)
+	defer s.store.recordUse()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	if s.getState().syncedCount >= blockCount {
