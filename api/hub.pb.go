@@ -4050,6 +4050,7 @@ type Mutation struct {
 	DirectoryPath       string     `protobuf:"bytes,190,opt,name=directory_path,json=directoryPath,proto3" json:"directory_path,omitempty"`                      // for the filer alone: by which the user has reached key, with a final slash; empty for the root or a new directory
 	IsContestedDeletion bool       `protobuf:"varint,191,opt,name=is_contested_deletion,json=isContestedDeletion,proto3" json:"is_contested_deletion,omitempty"` // another office has moved a directory above key, so the name counts as contested
 	MustBeReported      bool       `protobuf:"varint,192,opt,name=must_be_reported,json=mustBeReported,proto3" json:"must_be_reported,omitempty"`                // of a deletion: if the file stays, the hub lists a conflict
+	IsInRepository      bool       `protobuf:"varint,193,opt,name=is_in_repository,json=isInRepository,proto3" json:"is_in_repository,omitempty"`                // key is beneath a git directory, where a conflict copy must have no space in its name
 	Coauthors           []*User    `protobuf:"bytes,200,rep,name=coauthors,proto3" json:"coauthors,omitempty"`                                                   // the other users whose writes to the open file this mutation saves, by UID; at most MaxCoauthors
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -4403,6 +4404,13 @@ func (x *Mutation) GetIsContestedDeletion() bool {
 func (x *Mutation) GetMustBeReported() bool {
 	if x != nil {
 		return x.MustBeReported
+	}
+	return false
+}
+
+func (x *Mutation) GetIsInRepository() bool {
+	if x != nil {
+		return x.IsInRepository
 	}
 	return false
 }
@@ -7036,7 +7044,7 @@ const file_hub_proto_rawDesc = "" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0erequires_order\x18\x03 \x01(\bR\rrequiresOrder\x12$\n" +
-	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\xee\x0f\n" +
+	"\x06copies\x18\x04 \x03(\v2\f.leasefs.KeyR\x06copies\"\x99\x10\n" +
 	"\bMutation\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12&\n" +
@@ -7092,7 +7100,8 @@ const file_hub_proto_rawDesc = "" +
 	"\x06client\x18f \x01(\x06R\x06client\x12&\n" +
 	"\x0edirectory_path\x18\xbe\x01 \x01(\tR\rdirectoryPath\x123\n" +
 	"\x15is_contested_deletion\x18\xbf\x01 \x01(\bR\x13isContestedDeletion\x12)\n" +
-	"\x10must_be_reported\x18\xc0\x01 \x01(\bR\x0emustBeReported\x12,\n" +
+	"\x10must_be_reported\x18\xc0\x01 \x01(\bR\x0emustBeReported\x12)\n" +
+	"\x10is_in_repository\x18\xc1\x01 \x01(\bR\x0eisInRepository\x12,\n" +
 	"\tcoauthors\x18\xc8\x01 \x03(\v2\r.leasefs.UserR\tcoauthors\",\n" +
 	"\x04Mode\x12\n" +
 	"\n" +
