@@ -31,3 +31,11 @@ func (n *Node) CloseOffice(office string) error {
 		Requester: &api.Requester{Office: office, ControlVersion: closureVersion}, Body: &api.ForwardRequest_CloseOffice{CloseOffice: true},
 	})
 }
+
+// listOlderNodes implements shard.Config.ListOlderNodes. A node reports no version below closureVersion.
+func (n *Node) listOlderNodes(controlVersion uint32) []string {
+	if controlVersion < closureVersion {
+		return nil
+	}
+	return n.host.ListLivePeersBelowVersion(controlVersion)
+}

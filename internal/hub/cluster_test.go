@@ -51,6 +51,8 @@ type testNode struct {
 	store    *memkv.Store
 	node     *Node // nil while stopped
 	stallEnd time.Duration
+	// reportedVersion, unless 0, replaces the control version in the node's responses to its peers.
+	reportedVersion uint32
 }
 
 func runCluster(t *testing.T, body func(c *testCluster)) { runSeededCluster(t, 1, body) }
@@ -90,6 +92,11 @@ type testPeers struct {
 func (p testPeers) Call(node string, request *api.RaftRequest, timeout time.Duration) (*api.RaftResponse, error) {
 	response, err := p.host.Call(node, timeout, func(server any) any { return server.(*Node).HandleRaft(request) })
 	typed, _ := response.(*api.RaftResponse)
+	for _, peer := range p.node.cluster.nodes {
+		if peer.name == node && peer.reportedVersion != 0 && typed != nil {
+			typed.ControlVersion = peer.reportedVersion
+		}
+	}
 	return typed, err
 }
 

@@ -68,6 +68,12 @@ func (h *Host) ListNodesBelowVersion(controlVersion uint32) (nodes []string) {
 	return nodes
 }
 
+// ListLivePeersBelowVersion is ListNodesBelowVersion without the peers that are down.
+func (h *Host) ListLivePeersBelowVersion(controlVersion uint32) []string {
+	livePeers := h.ListLivePeers()
+	return slices.DeleteFunc(h.ListNodesBelowVersion(controlVersion), func(node string) bool { return !slices.Contains(livePeers, node) })
+}
+
 // ListLivePeers returns the other nodes that have responded recently.
 func (h *Host) ListLivePeers() (nodes []string) {
 	h.mutex.Lock()

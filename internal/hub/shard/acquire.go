@@ -33,6 +33,9 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 	if request.SharedLockFileId != "" {
 		return s.recalls.deliverLockNotice(c, request)
 	}
+	if err := s.sessions.checkNotAbandoned(c, request); err != nil {
+		return nil, err
+	}
 	key := namespace.DecodeKey(request.Key)
 	switch {
 	case request.IsAhead:

@@ -22,6 +22,8 @@ type leaseSession struct {
 	contactTime time.Duration
 	timeout     lease.AdaptiveTimeout // the larger of the office's and the leader's
 
+	abandonedCount uint64 // the highest api.AcquireRequest.abandoned_count of this generation
+
 	openFiles       map[namespace.Key]*api.OpenFile
 	openFilesSerial uint64
 }
@@ -127,6 +129,9 @@ func (s *sessionTable) observeRecordLocked(record *api.SessionRecord, regrantWai
 		s.addSessionLocked(record)
 	}
 	observed := s.byHolder[holder]
+	if record.Generation != observed.record.Generation {
+		observed.abandonedCount = 0
+	}
 	observed.record = record
 	if holder.SessionID == state.RestoreSessionID { // a new serial has extended the wait
 		regrantWait, s.isRestoreWaitOver = recordedWait, false
@@ -171,6 +176,21 @@ func (s *sessionTable) getGenerationLocked(c *call, generation uint64) (*leaseSe
 		return nil, err
 	}
 	return session, state.CheckSession(session.record, generation)
+}
+
+// checkNotAbandoned refuses a request that a link has delayed past its repetition. The office would never learn of its grants.
+func (s *sessionTable) checkNotAbandoned(c *call, request *api.AcquireRequest) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	session, err := s.getGenerationLocked(c, request.Generation)
+	if err != nil {
+		return nil // the grant has its own check
+	}
+	if request.AbandonedCount < session.abandonedCount {
+		return state.NewError(api.HubError_UNAVAILABLE, "a request with abandoned_count %d has arrived after one with %d", request.AbandonedCount, session.abandonedCount)
+	}
+	session.abandonedCount = request.AbandonedCount
+	return nil
 }
 
 // checkDeadline is the last step before a decision. It fails if the user's call may have returned an error. deadline may be nil.

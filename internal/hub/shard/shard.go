@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"leasefs/api"
@@ -30,6 +31,8 @@ type Config struct {
 	Logger        *slog.Logger
 	Audit         io.Writer // may be nil
 	UsageInterval time.Duration
+	// ListOlderNodes returns the running nodes that cannot apply a command of controlVersion. It may be nil.
+	ListOlderNodes func(controlVersion uint32) []string
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
@@ -37,6 +40,8 @@ type Shard struct {
 	config      Config
 	deferCommit func()
 	audit       auditBuffer
+	// appliedVersion is the highest control version among the commands that this process has applied.
+	appliedVersion atomic.Uint32
 
 	mutex    sync.Mutex // guards the fields below; taken before leader.mutex
 	group    *multiraft.Group
@@ -75,6 +80,9 @@ func (s *Shard) Apply(transaction multiraft.Transaction, command []byte) any {
 
 // ObserveApplied implements multiraft.Observer.
 func (s *Shard) ObserveApplied(index uint64, result any) {
+	if version := result.(*state.Result).Requester.GetControlVersion(); version > s.appliedVersion.Load() {
+		s.appliedVersion.Store(version)
+	}
 	if leader := s.getLeader(); leader != nil {
 		leader.observeResult(result.(*state.Result))
 	}
@@ -114,5 +122,21 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 	if leader == nil {
 		return &api.ForwardResponse{Retry: true}
 	}
+	if err := s.checkReplicaVersions(request); err != nil {
+		return router.NewErrorResponse(err)
+	}
 	return leader.serveForwarded(request)
+}
+
+// checkReplicaVersions refuses an office whose commands would stop a running node; see state.EncodeCommand.
+// Once the log has such a command, that node stops anyway, and its restarts must not interrupt the offices.
+func (s *Shard) checkReplicaVersions(request *api.ForwardRequest) *api.HubError {
+	office, version := request.Requester.GetOffice(), request.Requester.GetControlVersion()
+	if version <= s.appliedVersion.Load() || office == "" || s.config.ListOlderNodes == nil || request.GetRequest().GetHeartbeat() != nil {
+		return nil
+	}
+	if nodes := s.config.ListOlderNodes(version); len(nodes) > 0 {
+		return state.NewError(api.HubError_UNAVAILABLE, "office %q has control version %d; upgrade the hub nodes %q first", office, version, nodes)
+	}
+	return nil
 }

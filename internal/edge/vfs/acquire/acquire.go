@@ -4,6 +4,7 @@
 package acquire
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -55,8 +56,9 @@ type Acquirer struct {
 	listings    *listing.Lister
 	changeFeed  *changefeed.Receiver
 
-	acquisitions map[namespace.Key]*Acquisition
-	batchCount   uint64
+	acquisitions   map[namespace.Key]*Acquisition
+	batchCount     uint64
+	abandonedCount uint64 // see api.AcquireRequest
 }
 
 // New returns an Acquirer with its collaborators.
@@ -258,7 +260,7 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 			request.Then = a.beginMembersRequest(key, request.GetUser())
 		}
 		resetCount := a.hub.ResetCount()
-		response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, AcquireWait+hubsession.HeartbeatTimeout)
+		response, err := a.callAcquire(shard, request, AcquireWait+hubsession.HeartbeatTimeout)
 		isUnanswered = err != nil && hubcall.IsRetryable(err)
 		a.storeCarriedChunks(response.GetAcquire().GetThen())
 		members := a.finishMembersRequest(request.GetThen(), response.GetAcquire().GetThen(), resetCount)
@@ -298,6 +300,18 @@ func (a *Acquirer) requestGrant(running *Acquisition, template *api.AcquireReque
 		a.monitor.Sleep(hubcall.RetryInterval)
 	}
 	return filesystem.ErrPending
+}
+
+// callAcquire blocks on one attempt. One without a response may still be in the link, so the hub refuses it once a later one has arrived.
+func (a *Acquirer) callAcquire(shard *hubsession.Shard, request *api.AcquireRequest, timeout time.Duration) (*api.HubResponse, error) {
+	if request.AbandonedCount = a.abandonedCount; request.GetThen() != nil {
+		request.Then.AbandonedCount = a.abandonedCount
+	}
+	response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, timeout)
+	if _, isAnswered := errors.AsType[*control.Error](err); err != nil && !isAnswered {
+		a.abandonedCount = max(a.abandonedCount, request.GetAbandonedCount()+1)
+	}
+	return response, err
 }
 
 // fetchEarlierEntries blocks to list a directory that this office made and took for empty. Another office has made it

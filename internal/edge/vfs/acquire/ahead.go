@@ -71,7 +71,7 @@ func (a *Acquirer) requestBatch(shard *hubsession.Shard, batch Batch) (granted [
 	requestKey, resetCount := namespace.Key{DirectoryID: batch.DirectoryID, Name: fmt.Sprint("/", a.batchCount)}, a.hub.ResetCount() // no name has a slash
 	a.leases.BeginRequest(requestKey)
 	defer a.leases.EndRequest(requestKey)
-	response, err := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, idleRecallWait+hubcall.CallTimeout)
+	response, err := a.callAcquire(shard, request, idleRecallWait+hubcall.CallTimeout)
 	if err != nil || request.GetGeneration() != shard.Generation() || resetCount != a.hub.ResetCount() {
 		return nil, err != nil && !hubcall.IsRetryable(err)
 	}

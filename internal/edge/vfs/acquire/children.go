@@ -47,7 +47,7 @@ func (a *Acquirer) startMembersRequest(leaseKey namespace.Key, user *api.User) {
 	}
 	a.monitor.Spawn(func() {
 		shard := a.hub.GetShard(request.GetKey().GetDirectoryId())
-		response, _ := a.hubCalls.CallOnce(shard, &api.HubRequest{Body: &api.HubRequest_Acquire{Acquire: request}}, hubsession.HeartbeatTimeout) // the next call asks again
+		response, _ := a.callAcquire(shard, request, hubsession.HeartbeatTimeout) // the next call asks again
 		if members := a.finishMembersRequest(request, response.GetAcquire(), resetCount); members != nil {
 			members.SetKey, members.GrantTime = leaseKey, grantTime
 		}

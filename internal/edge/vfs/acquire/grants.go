@@ -2,7 +2,9 @@ package acquire
 
 import (
 	"leasefs/api"
+	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
+	"leasefs/internal/edge/call"
 	"leasefs/internal/edge/hubsession"
 	"leasefs/internal/edge/leaseclient"
 )
@@ -11,6 +13,15 @@ import (
 // The local table may be older than the hub's after a takeover.
 func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant, isDigestEqual []bool) {
 	a.leases.DropUnlistedLeases(shard, grants, isDigestEqual)
+	var unknown []leaseclient.Ref
+	for _, grant := range grants {
+		if ref := leaseclient.DecodeRef(grant); ref.Key.Name != "" && a.leaseTable.Get(ref.Key) == nil && !filesystem.IsLockDirectoryID(ref.Key.DirectoryID) {
+			unknown = append(unknown, ref)
+		}
+	}
+	if unknown != nil {
+		a.monitor.Spawn(func() { a.markViewedLeases(shard, unknown) })
+	}
 	// Names come first, so that a directory lease covers only those without a lease of their own.
 	for _, isDirectoryPass := range []bool{false, true} {
 		for _, grant := range grants {
@@ -24,10 +35,39 @@ func (a *Acquirer) ReconcileLeases(shard *hubsession.Shard, grants []*api.Grant,
 // inferRequestedKey makes a listed lease transient if its grant has reached only a former primary, and another office has
 // edited the file last. An edit session or an uncommitted save still keeps it.
 func (a *Acquirer) inferRequestedKey(key namespace.Key) namespace.Key {
-	if head := a.catalog.Get(key); a.leaseTable.Get(key) == nil && head.GetInode() != nil && head.GetUser().GetOffice() != a.config.Office {
+	if a.leaseTable.Get(key) == nil && a.isEditedElsewhere(key) {
 		return key
 	}
 	return namespace.Key{}
+}
+
+func (a *Acquirer) isEditedElsewhere(key namespace.Key) bool {
+	head := a.catalog.Get(key)
+	return head.GetInode() != nil && head.GetUser().GetOffice() != a.config.Office
+}
+
+// markViewedLeases blocks. It repeats inferRequestedKey for the unused ones among refs once the catalog has their heads,
+// which it can lack after a takeover.
+func (a *Acquirer) markViewedLeases(shard *hubsession.Shard, refs []leaseclient.Ref) {
+	listTime := a.monitor.Now()
+	isUnused := func(ref leaseclient.Ref) bool {
+		held := a.leaseTable.Get(ref.Key)
+		return a.leaseTable.IsHeld(ref) && !held.IsTransient && held.UseTime <= listTime && a.log.GetLast(ref.Key) == nil
+	}
+	for len(refs) > 0 && !a.monitor.IsClosed() {
+		switch ref := refs[0]; {
+		case !isUnused(ref):
+			refs = refs[1:]
+		case !shard.IsOpen() || shard.Cursor() < shard.RequiredCursor() || a.catalog.Get(ref.Key) == nil && a.listings.FetchEntry(&call.Operation{}, ref.Key) != nil:
+			a.monitor.Sleep(hubsession.ReconnectInterval)
+		default:
+			if refs = refs[1:]; isUnused(ref) && a.isEditedElsewhere(ref.Key) {
+				a.leaseTable.Get(ref.Key).RequestedKey = ref.Key
+				a.leaseTable.SetTransient(ref.Key, true)
+				a.monitor.WorkDue().Broadcast()
+			}
+		}
+	}
 }
 
 // installGrant stores a usable grant and its entry. requestedKey is that of leases.Manager.InstallGrant.
