@@ -1,6 +1,6 @@
 // Package catalog is an edge's durable cache of the hub's names.
 //
-// It performs no network I/O and never blocks. The caller serializes all calls, except those of Preload,
+// It performs no network I/O and never blocks. The caller serializes all calls, except those that preload,
 // IsListed and ListEntries, which only read the store.
 //
 // Invariant: every stored entry, and every absence from a listed directory, is at least as new as its

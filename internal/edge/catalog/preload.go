@@ -22,6 +22,9 @@ func (c *Catalog) Preload(key namespace.Key) *api.Entry {
 	return entry
 }
 
+// PreloadEntry brings the record that FindChanges needs for key into the store's cache, and does not decode it.
+func (c *Catalog) PreloadEntry(key namespace.Key) { c.store.Get(c.formatEntryKey(key)) }
+
 // CountChanges returns a number that grows whenever a result of Preload may have become outdated.
 func (c *Catalog) CountChanges() uint64 { return c.changeCount }
 

@@ -54,7 +54,7 @@ func (w *Writer) PutPage(page *api.ListPage) {
 }
 
 func (w *Writer) announceChanges(entries []*api.Entry) []catalog.Change {
-	changes := w.catalog.FindChanges(entries...)
+	changes, isLapseChecked := w.catalog.FindChanges(entries...), false
 	for _, change := range changes {
 		if key := namespace.DecodeKey(change.Entry.GetKey()); namespace.IsSaveMark(key) {
 			if !change.Entry.GetAnnounced() && change.Previous.GetUser().GetOffice() != w.config.Office && !w.hub.IsCatalogFresh() {
@@ -62,7 +62,10 @@ func (w *Writer) announceChanges(entries []*api.Entry) []catalog.Change {
 			}
 			continue
 		}
-		w.branches.BranchTreesAfterLapse()
+		if !isLapseChecked { // it reads the clock for each shard
+			isLapseChecked = true
+			w.branches.BranchTreesAfterLapse()
+		}
 		w.loadedSets.NoteRemoteMember(change)
 		w.branches.NoteMemberChange(change)
 	}

@@ -55,16 +55,17 @@ func (c *Caller) PreloadDirectory(directoryID string) {
 // callHub runs without the mutex. It sends one request, and preloads the records that the response will replace.
 func (c *Caller) callHub(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
 	response, err := control.Call(c.config.Hub, request, timeout)
-	previousDirectoryID := ""
+	isPreloaded := map[string]bool{} // by directory ID
 	for _, entry := range listResponseEntries(response) {
 		key := namespace.DecodeKey(entry.GetKey())
-		if c.catalog.Preload(key); key.DirectoryID != previousDirectoryID {
+		if c.catalog.PreloadEntry(key); !isPreloaded[key.DirectoryID] {
+			isPreloaded[key.DirectoryID] = true
 			c.PreloadDirectory(key.DirectoryID)
 		}
 		if prefix := c.preloadedPrefix.Load(); prefix != nil {
 			c.primaryTerm.Get(*prefix + key.String())
 		}
-		if previousDirectoryID = key.DirectoryID; namespace.IsDirectory(entry.GetInode()) {
+		if namespace.IsDirectory(entry.GetInode()) {
 			c.PreloadDirectory(entry.GetInode().GetFileId())
 		}
 	}
