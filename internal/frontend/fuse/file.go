@@ -139,7 +139,9 @@ func (a *adapter) Write(cancel <-chan struct{}, in *gofuse.WriteIn, data []byte)
 		if err != nil {
 			return 0, a.errnos.convertError(origin, err)
 		}
-		offset = attributes.Size
+		if offset != attributes.Size && !procinfo.IsWritingAtOffset(origin.threadID) {
+			offset = attributes.Size
+		}
 	}
 	cached := a.files.get(in.Fh).cached
 	if cached.PrepareAccess(); cached.MustFailWrite(offset, data) {
