@@ -12,8 +12,10 @@ import (
 //
 //	Cause of the cleanup                              Evidence
 //	The connection ended, or the process was killed   At the close, the process has no TCP socket.
-//	A logoff or a tree disconnect                     The close runs as root.
+//	A logoff or a tree disconnect                     The close runs as root, and the stack may contain one of cleanupFunctions.
 //	The client reconnected and replaced its session   The stack contains the functions of a logoff.
+//
+// Root alone is no evidence: a close that has waited for a read or a write runs as the user of the latest request, and an ECHO runs as root.
 
 // File is a file that the process of a connection has opened for a user. A nil File is never closed by a cleanup.
 type File struct {
@@ -45,7 +47,7 @@ func (f *File) DetectCleanup(threadID, uid uint32) bool {
 	if !f.IsOwnedBy(threadID) {
 		return false
 	}
-	if uid == 0 || f.observer.hasLostConnection(threadID) {
+	if uid == 0 && f.observer.mayBeInCleanup(threadID) || f.observer.hasLostConnection(threadID) {
 		return true
 	}
 	if !f.IsModified() || !f.observer.isInLogoff(threadID) {
@@ -63,7 +65,7 @@ func (f *File) IsOwnedBy(threadID uint32) bool {
 
 // IsCloseRequested is called like DetectCleanup. It returns true only if the client has asked for the close.
 func (f *File) IsCloseRequested(threadID, uid uint32) bool {
-	return uid != 0 && !f.observer.hasLostConnection(threadID) && !f.observer.isInLogoff(threadID)
+	return (uid != 0 || !f.observer.mayBeInCleanup(threadID)) && !f.observer.hasLostConnection(threadID) && !f.observer.isInLogoff(threadID)
 }
 
 // hasLostConnection returns true only if it could examine all descriptors of the thread's process.

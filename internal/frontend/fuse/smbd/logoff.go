@@ -13,28 +13,38 @@ import (
 	"leasefs/internal/frontend/fuse/procinfo"
 )
 
-// searchedStackBytes covers the frames between a logoff and its close(2).
-const searchedStackBytes = 8 << 10
+const (
+	// searchedStackBytes covers the frames between a logoff and its close(2).
+	searchedStackBytes = 8 << 10
+	// eventLoopStackBytes covers the frames between eventLoopFunction and a close(2).
+	eventLoopStackBytes = 32 << 10
+	eventLoopFunction   = "smbd_process"
+)
 
 // logoffFunctions close the files of an SMB session that ends, innermost first. No request but a logoff calls them.
 var logoffFunctions = []string{"files_forall", "file_close_user", "smbXsrv_session_logoff"}
 
-// libraryPattern matches the first mapping of the library that exports logoffFunctions.
+// cleanupFunctions close files that their client has not closed: at a logoff, at a tree disconnect, and for an administrator.
+var cleanupFunctions = []string{"file_close_user", "smbXsrv_session_logoff", "file_close_conn", "close_cnum", "msg_close_file"}
+
+// libraryPattern matches the first mapping of the library that exports these functions.
 var libraryPattern = regexp.MustCompile(`(?m)^([0-9a-f]+)-([0-9a-f]+) \S+ 0+ .*/libsmbd-base`)
 
 type addressRange struct{ start, end uint64 }
 
-// logoffCode locates logoffFunctions in the processes of one smbd, which are forks of its session leader.
+func (r addressRange) containsReturnAddress(word uint64) bool { return word > r.start && word < r.end }
+
+// logoffCode locates the functions in the processes of one smbd, which are forks of its session leader.
 type logoffCode struct {
 	leaderID  int
-	functions []addressRange // empty if they were not found
+	functions map[string]addressRange // lacks those that were not found
 }
 
 // isInLogoff reports whether the stack of the blocked thread has a return address into each of logoffFunctions, in order.
 func (o *Observer) isInLogoff(threadID uint32) bool {
-	remaining := o.getLogoffFunctions(threadID)
+	functions, remaining := o.getFunctions(threadID), logoffFunctions
 	for _, word := range procinfo.ReadStack(threadID, searchedStackBytes) {
-		if len(remaining) > 0 && word > remaining[0].start && word < remaining[0].end {
+		if functions[remaining[0]].containsReturnAddress(word) {
 			if remaining = remaining[1:]; len(remaining) == 0 {
 				return true
 			}
@@ -43,12 +53,21 @@ func (o *Observer) isInLogoff(threadID uint32) bool {
 	return false
 }
 
-func (o *Observer) getLogoffFunctions(threadID uint32) []addressRange {
+// mayBeInCleanup is false only if the stack of the blocked thread reaches the event loop without a return address into one of cleanupFunctions.
+func (o *Observer) mayBeInCleanup(threadID uint32) bool {
+	functions, words := o.getFunctions(threadID), procinfo.ReadStack(threadID, eventLoopStackBytes)
+	return !slices.ContainsFunc(words, functions[eventLoopFunction].containsReturnAddress) || slices.ContainsFunc(cleanupFunctions, func(name string) bool {
+		function, isFound := functions[name]
+		return !isFound || slices.ContainsFunc(words, function.containsReturnAddress)
+	})
+}
+
+func (o *Observer) getFunctions(threadID uint32) map[string]addressRange {
 	leaderID, _ := unix.Getsid(int(threadID)) // the thread is blocked in a request, so it exists
 	if code := o.logoffCode.Load(); code != nil && code.leaderID == leaderID {
 		return code.functions
 	}
-	functions, err := findLogoffFunctions(threadID)
+	functions, err := findFunctions(threadID)
 	if err != nil {
 		slog.Error("a save that an SMB reconnect interrupts cannot be recognized with this build of Samba", "error", err)
 	}
@@ -56,7 +75,7 @@ func (o *Observer) getLogoffFunctions(threadID uint32) []addressRange {
 	return functions
 }
 
-func findLogoffFunctions(threadID uint32) (functions []addressRange, err error) {
+func findFunctions(threadID uint32) (map[string]addressRange, error) {
 	mappings, err := procinfo.ReadThreadFile(threadID, "maps")
 	if err != nil {
 		return nil, err
@@ -76,13 +95,16 @@ func findLogoffFunctions(threadID uint32) (functions []addressRange, err error) 
 	if err != nil {
 		return nil, err
 	}
+	functions, names := map[string]addressRange{}, slices.Concat(logoffFunctions, cleanupFunctions, []string{eventLoopFunction})
+	for _, symbol := range symbols {
+		if symbol.Size > 0 && slices.Contains(names, symbol.Name) {
+			functions[symbol.Name] = addressRange{base + symbol.Value, base + symbol.Value + symbol.Size}
+		}
+	}
 	for _, name := range logoffFunctions {
-		index := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == name })
-		if index < 0 {
+		if _, isFound := functions[name]; !isFound {
 			return nil, fmt.Errorf("libsmbd-base does not export %s", name)
 		}
-		start := base + symbols[index].Value
-		functions = append(functions, addressRange{start, start + symbols[index].Size})
 	}
 	return functions, nil
 }
