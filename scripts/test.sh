@@ -72,7 +72,7 @@ if ((EUID == 0)); then
   if (($# == 0)); then
     # These depend on which checks Samba makes itself.
     run_stage env "$debian13_path" test/regression/run.py right_to_delete replaces_protected_file smb_delet replacement_has_its_own smb_query \
-      smb_directory_deletion random_smb_changes directory_handle_blocks \
+      smb_directory_deletion random_smb_changes directory_handle_blocks stream_deletion_succeeds \
       smb_rmdir follows_present_symlink restored_deleted_file restore_skips_only smb_acl_change continued_break
     run_stage test/regression/run.py
   fi

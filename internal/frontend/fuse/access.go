@@ -185,6 +185,11 @@ func (g *accessGuard) GetXAttr(cancel <-chan struct{}, header *gofuse.InHeader, 
 	if status := g.checkStreamRename(cancel, header, name); !status.Ok() {
 		return 0, status
 	}
+	if strings.HasPrefix(name, streamPrefix) && g.checker.isSambaUser(header) {
+		if status := g.deletions.prepareSambaStreamRemoval(cancel, header, name); !status.Ok() {
+			return 0, status
+		}
+	}
 	return g.adapter.GetXAttr(cancel, header, name, destination)
 }
 

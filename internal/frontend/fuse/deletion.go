@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fuse"
@@ -81,20 +82,48 @@ func (d *deletionTracker) prepareSambaDirectoryRemoval(cancel <-chan struct{}, h
 	return d.reserveForDeletion(origin, directory)
 }
 
+// prepareSambaStreamRemoval precedes a read of the named stream in the extended attribute name. Samba lists nothing when it opens a stream with
+// the right to delete it. But it reads the stream's size before it accepts the deletion, and that is the last request whose refusal reaches the program.
+func (d *deletionTracker) prepareSambaStreamRemoval(cancel <-chan struct{}, header *gofuse.InHeader, name string) gofuse.Status {
+	origin := d.requests.parseRequest(cancel, header)
+	file, err := d.fileSystem.GetAttributes(origin.node)
+	if err != nil || findXattr(file.Inode, name) == nil {
+		return gofuse.OK
+	}
+	origin.caller.Client = d.requests.clients.identifyThread(origin.threadID)
+	streamInode := d.requests.samba.ComputeStreamInode(filesystem.ComputeInodeNumber(file.Inode.GetFileId(), file.Generation), name)
+	if !d.breaker.MayRequestDeletion(origin.caller.Client, origin.threadID, streamInode) {
+		return gofuse.OK
+	} else if !namespace.IsDirectory(file.Inode) {
+		return d.reserveForDeletion(origin, file)
+	}
+	defer smbd.LimitChangeWait(origin.threadID, &origin.caller)()
+	origin.caller.IsDryRun = true
+	return d.convertRefusal(origin, d.fileSystem.RemoveXattr(origin.caller, file.Node, name))
+}
+
 // reserveForDeletion fails only if another office or an outage would make the deletion fail.
 func (d *deletionTracker) reserveForDeletion(origin request, file filesystem.Attributes) gofuse.Status {
 	d.parents.Add(file.Parent, struct{}{})
 	defer smbd.LimitChangeWait(origin.threadID, &origin.caller)()
-	err := d.announceDeletion(origin.caller, file)
+	return d.convertRefusal(origin, d.announceDeletion(origin.caller, file))
+}
+
+// convertRefusal ignores the result of a dry run unless another office or an outage has caused it.
+func (d *deletionTracker) convertRefusal(origin request, err error) gofuse.Status {
 	if _, isBusy := errors.AsType[*filesystem.BusyError](err); isBusy || errors.Is(err, filesystem.ErrCutOff) || errors.Is(err, filesystem.ErrPending) {
 		return d.errnos.convertError(origin, err)
 	}
 	return gofuse.OK
 }
 
-// announceDeletion keeps file from other offices for as long as Samba may delete it.
+// announceDeletion keeps file from other offices for as long as Samba may delete it or one of its named streams.
 func (d *deletionTracker) announceDeletion(caller filesystem.Caller, file filesystem.Attributes) error {
-	caller.IsDryRun, caller.IsDeletionPending = true, d.breaker.IsDeletionPending
+	caller.IsDryRun, caller.IsDeletionPending = true, func(inodeNumber uint64) bool {
+		return d.breaker.IsDeletionPending(inodeNumber) || slices.ContainsFunc(file.Inode.GetXattrs(), func(xattr *api.Xattr) bool {
+			return strings.HasPrefix(xattr.GetName(), streamPrefix) && d.breaker.IsDeletionPending(d.requests.samba.ComputeStreamInode(inodeNumber, xattr.GetName()))
+		})
+	}
 	if namespace.IsDirectory(file.Inode) { // programs keep a directory open with all rights while others work in it
 		caller.IsDeletionPending = d.breaker.IsDeletionAccepted
 	}

@@ -49,6 +49,8 @@ type Samba interface {
 	ListUserSIDs(uid uint32, gids []uint32) []ntacl.SID
 	// ReportsStreamRenameErrors is false if the server may report success for a named stream's rename whose write has failed.
 	ReportsStreamRenameErrors() bool
+	// ComputeStreamInode returns the number under which the server records the handles of a named stream of the file inode.
+	ComputeStreamInode(inode uint64, xattrName string) uint64
 	// PrepareRetry lets finish have an open of path repeated after retryDelay. finish precedes the reply, with 0 unless that is EAGAIN.
 	PrepareRetry(path string, inode uint64) (finish func(retryDelay time.Duration))
 	// NotifyChange passes another office's change on to SMB clients.

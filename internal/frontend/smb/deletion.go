@@ -1,9 +1,11 @@
 package smb
 
 import (
+	"crypto/sha1"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +23,17 @@ func (s *Server) ListDeletingProcesses(inode uint64) (processIDs []uint64, isPen
 	processIDs, isPending, err = listDeletingProcesses(value)
 	processIDs = slices.DeleteFunc(processIDs, func(processID uint64) bool { return !inside.isProcessRunning(processID) })
 	return processIDs, isPending && len(processIDs) > 0, err
+}
+
+// ComputeStreamInode implements fuse.Samba. The module streams_xattr derives that number from the file and the name of the extended attribute.
+func (s *Server) ComputeStreamInode(inode uint64, xattrName string) uint64 {
+	table, _ := s.getGrantTable()
+	if table == nil {
+		return 0
+	}
+	file := binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, table.mountDevice), inode)
+	digest := sha1.Sum(append(file, strings.ToUpper(xattrName)...))
+	return binary.NativeEndian.Uint64(digest[:])
 }
 
 // listDeletingProcesses returns the processes in a value of locking.tdb whose close may delete the file.

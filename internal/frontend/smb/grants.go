@@ -24,12 +24,17 @@ type fileID struct{ Device, Inode, Extension uint64 }
 type grantTable struct {
 	// device is the number that a VFS module derives for the share. It is 0 until a record has shown it.
 	device          atomic.Uint64
+	mountDevice     uint64 // as stat(2) reports it
 	locking, leases *tdb.Database
 }
 
 // openGrantTable requires an smbd that has started.
 func openGrantTable(inside *sandbox) (_ *grantTable, err error) {
-	table := &grantTable{}
+	var share unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, inside.getHostPath(sharePath), unix.AT_STATX_DONT_SYNC, 0, &share); err != nil {
+		return nil, fmt.Errorf("read the device number of the share: %w", err)
+	}
+	table := &grantTable{mountDevice: unix.Mkdev(share.Dev_major, share.Dev_minor)}
 	if table.locking, err = tdb.Open(inside.getHostPath(lockPath + "/locking.tdb")); err != nil {
 		return nil, err
 	}
