@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ func (o *coordinator) runTransaction(
 	decision := &api.TransactionDecision{TransactionId: identifier.Generate(c.Scheduler), Committed: true}
 	o.setCoordinating(decision.TransactionId, true)
 	defer o.setCoordinating(decision.TransactionId, false)
+	var prepareTime, saveTime int64
 	for _, shard := range shards {
 		part := newPart(shard)
 		part.TransactionId, part.Coordinator = decision.TransactionId, c.Machine.Shard
@@ -39,6 +41,7 @@ func (o *coordinator) runTransaction(
 			return vote, err
 		}
 		decision.Participants = append(decision.Participants, shard)
+		prepareTime, saveTime = max(prepareTime, response.Prepare.Time), part.GetCommit().GetCommitTime()
 		if response.Prepare.Directory != nil {
 			decision.Directory = response.Prepare.Directory
 		}
@@ -46,6 +49,9 @@ func (o *coordinator) runTransaction(
 	if err := approve(decision); err != nil {
 		abortTransaction(c, decision)
 		return api.PrepareResult_VOTE_UNSPECIFIED, err
+	}
+	if c.requester.GetControlVersion() >= state.SharedCommitTimeVersion {
+		decision.CommitTime = cmp.Or(saveTime, max(prepareTime, c.Scheduler.WallTime().UnixNano()))
 	}
 	result, err := o.proposer.executeCommand(c, &api.ShardCommand{Body: &api.ShardCommand_Decide{Decide: decision}})
 	if err != nil || !result.Decision.Committed {

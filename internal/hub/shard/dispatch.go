@@ -119,7 +119,7 @@ func (l *leader) serveRequest(c *call, request *api.HubRequest) (response *api.H
 	case *api.HubRequest_MoveDirectory:
 		response.Directory, err = l.directories.moveDirectory(c, body.MoveDirectory)
 	case *api.HubRequest_History:
-		response.History, err = listHistory(c, body.History)
+		response.History, err = l.queries.listHistory(c, body.History)
 	case *api.HubRequest_Inspect:
 		response.Inspect, err = inspectTree(c, body.Inspect)
 	case *api.HubRequest_ListLocks:

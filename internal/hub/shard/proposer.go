@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"leasefs/api"
 	"leasefs/internal/core/namespace"
@@ -16,6 +17,9 @@ const (
 	maxForegroundCost = 1024
 	maxBackgroundCost = 32
 )
+
+// maxCommitWait bounds the wait for this node's clock to reach a commit time that another node's clock has given.
+const maxCommitWait = 100 * time.Millisecond
 
 // proposer admits commands to the log, and repeats those that a transaction or an announcement blocks.
 type proposer struct {
@@ -65,6 +69,9 @@ func (p *proposer) proposeWhenAdmitted(c *call, command *api.ShardCommand) (*sta
 		if gate == p.background && p.deferCommit != nil {
 			p.deferCommit()
 		}
+	}
+	if wait := time.Duration(state.GetSharedCommitTime(command) - c.Scheduler.WallTime().UnixNano()); wait > 0 && wait <= maxCommitWait {
+		c.Scheduler.Sleep(wait)
 	}
 	command.Time = c.Scheduler.WallTime().UnixNano()
 	applied, err := c.group.Propose(state.EncodeCommand(command), c.raftTerm, c.getRemainingTime())

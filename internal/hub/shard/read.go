@@ -71,7 +71,7 @@ func listDirectories(c *call, request *api.ListRequest) (*api.ListResponse, *api
 	})
 }
 
-func listHistory(c *call, request *api.HistoryRequest) (*api.HistoryResponse, *api.HubError) {
+func (s *queryService) listHistory(c *call, request *api.HistoryRequest) (*api.HistoryResponse, *api.HubError) {
 	response, budget := &api.HistoryResponse{}, Budget{EntryCount: int(request.Limit)}
 	addVersion := func(version *api.Entry) bool {
 		if version.Recovered || version.Expired && !request.IncludeExpired {
@@ -86,7 +86,14 @@ func listHistory(c *call, request *api.HistoryRequest) (*api.HistoryResponse, *a
 		return !response.More
 	}
 	key := namespace.DecodeKey(request.Key)
-	return response, c.readConfirmed(func(view state.View) {
+	read := c.readConfirmed
+	if request.AtTime != 0 {
+		if err := s.transactions.awaitPreparedChanges(c, key.DirectoryID); err != nil {
+			return nil, err
+		}
+		read = c.readState // that has confirmed the leadership
+	}
+	return response, read(func(view state.View) {
 		switch {
 		case key.Name == "":
 			view.ScanEntries(namespace.Key{DirectoryID: key.DirectoryID, Name: request.AfterName}, func(head *api.Entry) bool {

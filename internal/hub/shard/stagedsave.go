@@ -136,7 +136,7 @@ func (r *saveRun) commitParts() (committedCount uint32, isEnded bool) {
 			switch {
 			case err != nil:
 			case committedCount == 0 || hasEffect:
-				part.MustTakeEffect = committedCount > 0
+				part.MustTakeEffect, part.CommitTime = committedCount > 0, r.save.DecisionTime
 				var heads []*api.Entry
 				if heads, err = r.commitOrRefuse(c, part); err == nil && committedCount == 0 && heads != nil {
 					hasEffect, err = r.hasChangedMember(c, part, heads)

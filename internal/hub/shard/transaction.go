@@ -133,6 +133,28 @@ func (t *transactionTable) awaitDirectoryTransactions(c *call, directoryIDs []st
 	})
 }
 
+// awaitPreparedChanges waits for the transactions that lock names in a directory now. Their commit times may have passed.
+func (t *transactionTable) awaitPreparedChanges(c *call, directoryID string) *api.HubError {
+	var awaitedIDs []string
+	if err := c.readConfirmed(func(view state.View) {
+		for _, prepared := range view.Transactions().ListPrepared() {
+			if slices.ContainsFunc(prepared.LockedKeys, func(key *api.Key) bool { return key.DirectoryId == directoryID }) {
+				awaitedIDs = append(awaitedIDs, prepared.Part.TransactionId)
+			}
+		}
+	}); err != nil || awaitedIDs == nil {
+		return err
+	}
+	return t.retryWhileBlocked(c, func() (isBlocked bool, err *api.HubError) {
+		err = c.readState(func(view state.View) {
+			isBlocked = slices.ContainsFunc(view.Transactions().ListPrepared(), func(prepared *api.PreparedRecord) bool {
+				return slices.Contains(awaitedIDs, prepared.Part.TransactionId)
+			})
+		})
+		return isBlocked && err == nil, err
+	})
+}
+
 // beginMove waits until no other move is between its cycle check and its end.
 func (t *transactionTable) beginMove(c *call) (finishedMoveID string, err *api.HubError) {
 	t.mutex.Lock()

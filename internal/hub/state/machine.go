@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // DefaultFeedBytes holds some weeks of one shard's changes at the expected load.
 const DefaultFeedBytes = 256 << 20
+
+// SharedCommitTimeVersion is the first control version whose transactions and staged saves have one commit time. An older replica would ignore it.
+const SharedCommitTimeVersion = 7
 
 // Store reads and writes a shard's keys. Reads see earlier writes.
 type Store interface {
@@ -87,6 +91,12 @@ func EncodeCommand(command *api.ShardCommand) []byte {
 	return wire.MustMarshal(command)
 }
 
+// GetSharedCommitTime returns the time that the versions of command share with the other parts of its transaction or staged save, or 0.
+// A snapshot therefore has all parts or none. A time after that of the command has no effect, so the times in a history never fall.
+func GetSharedCommitTime(command *api.ShardCommand) int64 {
+	return cmp.Or(command.GetDecide().GetCommitTime(), command.GetFinish().GetCommitTime(), command.GetCommit().GetRequest().GetCommitTime())
+}
+
 // Apply runs one log entry.
 func (m Machine) Apply(store Store, entry []byte) *Result {
 	command := decodeRecord[api.ShardCommand]("log entry", entry)
@@ -97,6 +107,7 @@ func (m Machine) Apply(store Store, entry []byte) *Result {
 	a := newApplier(m, tracker, command)
 	a.setRequester(command.Requester)
 	a.result.Requester, a.result.Time = command.Requester, command.Time
+	command.Time = min(command.Time, cmp.Or(GetSharedCommitTime(command), command.Time))
 	a.shard.HasLineage = a.shard.HasLineage || command.FormatVersion >= LineageVersion
 	a.folding.startFoldingMigration()
 	a.result.Error = a.runCommand()

@@ -136,7 +136,9 @@ func (t *saveTable) decideSave(request *api.DecideSaveRequest) *api.HubError {
 	if save.CollectionGeneration != t.shard.CollectionGeneration {
 		return NewError(api.HubError_NOT_FOUND, "garbage collection has advanced since save %s was staged", save.Id)
 	}
-	save.Requester, save.RevocationCursors = t.requester, request.RevocationCursors
+	if save.Requester, save.RevocationCursors = t.requester, request.RevocationCursors; t.command.FormatVersion >= SharedCommitTimeVersion {
+		save.DecisionTime = t.command.Time
+	}
 	t.putRecord(joinKey(prefixSave, leaseKey), save)
 	t.result.DecidedSave = save
 	return nil

@@ -25,7 +25,7 @@ type transactionTable struct {
 
 // prepareTransaction votes on part. After the vote PREPARED, locks keep finishTransaction from failing.
 func (t *transactionTable) prepareTransaction(part *api.TransactionPart) *api.HubError {
-	t.result.Prepare = &api.PrepareResult{Vote: api.PrepareResult_PREPARED}
+	t.result.Prepare = &api.PrepareResult{Vote: api.PrepareResult_PREPARED, Time: t.command.Time}
 	if outcome := t.GetOutcome(t.holder.Office, getOperationID(part)); outcome != nil {
 		t.result.Prepare.Vote = api.PrepareResult_COMPLETED
 		if outcome.Rejected {

@@ -1,0 +1,75 @@
+package hub
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasefs/api"
+	"leasefs/internal/core/namespace"
+)
+
+func (o *testOffice) newFileMove(source *api.Grant, destination namespace.Key, controlVersion uint32) *api.HubRequest {
+	request := o.newCommit(o.newDeletion(source), o.newSave(o.acquire(destination)))
+	request.FormatVersion = controlVersion
+	return request
+}
+
+func TestMoveOfAnOlderFilerAppliesAsOnAnOlderReplica(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(c *testCluster) {
+		leeds := c.addOffice("leeds")
+		directoryIDs := leeds.makeDirectories()
+		source, destination := namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b")
+		leeds.mustCall(leeds.newFileMove(leeds.writeFile(source), destination, 6))
+		require.NotEqual(t, leeds.lookUp(source).CommitTime, leeds.lookUp(destination).CommitTime)
+	})
+}
+
+func TestCrossShardMovesHaveOneCommitTime(t *testing.T) {
+	t.Parallel()
+	for _, clockSkew := range []time.Duration{0, 40 * time.Millisecond, -40 * time.Millisecond, time.Hour} {
+		runCluster(t, func(c *testCluster) {
+			for index, node := range c.nodes {
+				node.machine.StepWallClock(time.Duration(index) * clockSkew)
+			}
+			leeds := c.addOffice("leeds")
+			directoryIDs := leeds.makeDirectories()
+			for index, directoryID := range directoryIDs {
+				source, destination := namespace.NewKey(directoryID, "a"), namespace.NewKey(directoryIDs[(index+1)%len(directoryIDs)], "b")
+				written := leeds.writeFile(source)
+				leeds.mustCall(leeds.newFileMove(written, destination, api.ControlVersion))
+				moveTime := leeds.lookUp(destination).CommitTime
+				if clockSkew < time.Second {
+					require.Equal(t, moveTime, leeds.lookUp(source).CommitTime)
+				}
+				require.Greater(t, leeds.lookUp(source).CommitTime, written.Entry.CommitTime)
+				require.Greater(t, leeds.writeFile(destination).Entry.CommitTime, moveTime)
+			}
+		})
+	}
+}
+
+func TestSnapshotWaitsForTheOtherHalfOfAMove(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(c *testCluster) {
+		leeds := c.addOffice("leeds")
+		directoryIDs := leeds.makeDirectories()
+		source, destination := namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b")
+		move, isDecided := leeds.newFileMove(leeds.writeFile(source), destination, api.ControlVersion), false
+		c.interceptForward = func(sender *testNode, request *api.ForwardRequest, isResponse bool) {
+			if request.GetFinish() != nil && !isResponse {
+				isDecided = true
+				sender.process.Sleep(300 * time.Millisecond)
+			}
+		}
+		defer c.startTask(func() { leeds.mustCall(move) })()
+		c.waitUntil(10*time.Second, "the decision", func() bool { return isDecided })
+		snapshotTime, fileCount := c.nodes[0].process.WallTime().UnixNano(), 0
+		for _, key := range []namespace.Key{destination, source} {
+			fileCount += len(leeds.listHistory(&api.HistoryRequest{Key: key.Directory().Encode(), AtTime: snapshotTime}).Versions)
+		}
+		require.Equal(t, 1, fileCount)
+	})
+}
