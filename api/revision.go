@@ -51,6 +51,7 @@ package api
 //   - A rejected change of a shared set can take effect if the lease on that set has not been revoked.
 //   - A journal has the stem of its database, and a name with a journal is not ignored in its file set.
 //   - A mkdir of a passed generation fails, unless it has been taken with that ID before.
+//   - A deletion is a version although the group refills its name, if another user does that.
 const MutationRevision = 5
 
 // PreviousEpochPosition is a Mutation.epoch_position that precedes every restore.

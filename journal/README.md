@@ -174,6 +174,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [The console's answers after renames and failovers](console-renames-and-outcomes.md)
 - [The activity log, blocks and reverts](activity-and-revert.md)
 - [A revert plans by documents and sets](revert-plan.md)
+- [A version records its coauthors](coauthors.md)
+- [One commit time across shards](shared-commit-time.md)
 - [Usage, snapshots and quotas](space.md)
 - [Shares are paths in the firm's settings, and their directories cannot move](shares.md)
 - [An exclusion is a limit of a version and of a directory](excluded-offices.md)

@@ -29,5 +29,5 @@ Thirteen scripts passed with a build in which every revert with a file to restor
 
 ## What remains
 
-- A version has one author, so a revert undoes a colleague's writes that the user's `close` has saved.
+- A save with the writes of [several users](coauthors.md) is listed, and not undone.
 - The hub lists a bounded number of leases for each shard. Beyond that, the revert says that it may have missed a backlog.

@@ -86,6 +86,9 @@ func listUsers(request *api.HubRequest) (users []**api.User) {
 	case *api.HubRequest_Commit:
 		for _, mutation := range body.Commit.Mutations {
 			users = append(users, &mutation.User)
+			for index := range mutation.Coauthors {
+				users = append(users, &mutation.Coauthors[index])
+			}
 		}
 		for _, set := range body.Commit.FileSets {
 			if set.GetTree().GetUser() != nil {
@@ -331,6 +334,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.checkOrigin(mutation.GetInode().GetOrigin())
 		v.checkMoves(mutation.GetMoves())
 		v.checkSharedSet(mutation.GetSharedSet())
+		v.checkCount("the number of coauthors", len(mutation.GetCoauthors()), 0, namespace.MaxCoauthors)
 		v.checkCount("the number of path_limits", len(mutation.GetPathLimits().GetDirectories()), 0, access.MaxPathLimits)
 		v.checkCount("the bytes of removed_permissions", proto.Size(mutation.GetRemovedPermissions()), 0, 2*namespace.MaxXattrValueBytes)
 		v.require(mutation.RenamedTo == nil, "renamed_to is set, which only the hub may do")
@@ -345,6 +349,7 @@ func (v *validator) checkCommit(request *api.CommitRequest) {
 		v.require(!request.Salvaged, "a salvaged group is the part of a save")
 	}
 	v.require(!request.IsStaged && !request.MustTakeEffect, "is_staged or must_take_effect is set, which only the hub may do")
+	v.require(request.CommitTime == 0, "commit_time is set, which only the hub may do")
 	v.require(len(request.CopyLimits) == 0, "copy_limits is set, which only the hub may do")
 	v.require(len(request.SharedSaves) == 0, "shared_saves is set, which only the hub may do")
 	v.checkCount("the number of file_sets", len(request.FileSets), 0, maxMutations)

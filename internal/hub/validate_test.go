@@ -139,6 +139,7 @@ func TestInvalidPartsOfASaveAreRefused(t *testing.T) {
 		`commit: {` + commitText + ` salvaged: true part: {save_id: "s" lease: {` + keyText + `}}}`: "a salvaged group",
 		`commit: {` + commitText + ` is_staged: true}`:                                              "only the hub",
 		`commit: {` + commitText + ` must_take_effect: true}`:                                       "only the hub",
+		`commit: {` + commitText + ` commit_time: 1}`:                                               "only the hub",
 		`decide_save: {save_id: "s" lease: {` + keyText + `} part_count: 1}`:                        "number of revocation_cursors is 0",
 	} {
 		_, err := prepareRequest("leeds", parseRequest(t, text), testShardCount)

@@ -186,7 +186,9 @@ func canSupersede(record, previous *Record) bool {
 	}
 	newer, older := record.Mutation, previous.Mutation
 	switch {
-	case newer.GetUser().GetUid() != older.GetUser().GetUid(), newer.GetCompanion() != older.GetCompanion():
+	case newer.GetUser().GetUid() != older.GetUser().GetUid(), !namespace.HaveEqualUIDs(newer.GetCoauthors(), older.GetCoauthors()):
+		return false
+	case newer.GetCompanion() != older.GetCompanion():
 		return false
 	case older.GetPreserveVersionId() != "", older.GetReplaced() != nil && record.IsDeletion():
 		return false

@@ -109,7 +109,7 @@ func (o *Outcomes) quarantine(group *oplog.Group, failed []*oplog.Record, cause 
 			o.config.Logger.Error("a save is set aside; its file keeps the previous version", "name", record.Key().String(), "error", cause)
 			copies = append(copies, &oplog.Record{Draft: record.Draft, AppendTime: o.monitor.Now(), Mutation: &api.Mutation{
 				Key: mutation.GetKey(), VersionId: mutation.GetVersionId(), Inode: proto.CloneOf(mutation.GetInode()), EditSessionId: o.monitor.GenerateID(),
-				User: mutation.GetUser(), SaveTime: mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
+				User: mutation.GetUser(), Coauthors: mutation.GetCoauthors(), SaveTime: mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
 				Companion: mutation.GetCompanion(), HasExactPermissions: mutation.GetHasExactPermissions(), EpochPosition: mutation.GetEpochPosition(),
 			}})
 		}

@@ -26,6 +26,7 @@ type Copy struct {
 	editor         *api.User
 	editorClient   filesystem.ClientID
 	isSaving       bool
+	savingWriters  []*opens.Handle // those whose changes are in the save in progress
 	unsavedWriters []*opens.Handle // those that wrote after savedSerial
 
 	flushed         *oplog.Record // acknowledged and not yet published
@@ -99,9 +100,6 @@ func (c *Copy) WithdrawnRecord() *oplog.Record { return c.withdrawn }
 
 // Failure returns nil unless the working copy may be half a save.
 func (c *Copy) Failure() *SaveFailure { return c.failure }
-
-// SetFailure keeps the working copy from being saved until it is replaced.
-func (c *Copy) SetFailure(failure *SaveFailure) { c.failure = failure }
 
 // OrphanSessionID identifies the saves that supersede each other in one recovery copy. It is "" before the first.
 func (c *Copy) OrphanSessionID() string { return c.orphanSessionID }
@@ -206,7 +204,7 @@ func (c *Copy) ForgetEarlierWrites() { c.failure, c.unsavedWriters = nil, nil }
 // BeginSave takes the unsaved changes, until EndSave. It returns the last of their serials and their writers.
 func (c *Copy) BeginSave() (serial uint64, hasNewContent bool, writers []*opens.Handle) {
 	serial, hasNewContent, writers = c.changeSerial, c.hasNewContent, c.unsavedWriters
-	c.isSaving, c.hasNewContent, c.unsavedWriters = true, false, nil
+	c.isSaving, c.hasNewContent, c.savingWriters, c.unsavedWriters = true, false, writers, nil
 	return serial, hasNewContent, writers
 }
 
@@ -222,7 +220,7 @@ func (c *Copy) AbortSave(hasNewContent bool, writers []*opens.Handle) {
 }
 
 // EndSave lets the next save begin.
-func (c *Copy) EndSave() { c.isSaving = false }
+func (c *Copy) EndSave() { c.isSaving, c.savingWriters = false, nil }
 
 // DiscardChanges forgets the unsaved changes. The node's file still has them.
 func (c *Copy) DiscardChanges() {

@@ -61,7 +61,7 @@ func (l *activityLog) logActivity() {
 	}
 }
 
-// splitByUser returns the net effect of each user's consecutive changes of name, newest first.
+// splitByUser returns the net effect of the consecutive changes of name that have the same user and coauthors, newest first.
 func (l *activityLog) splitByUser(name *nameChange) []*nameChange {
 	oldest := new(*name)
 	parts := []*nameChange{oldest}
@@ -70,7 +70,8 @@ func (l *activityLog) splitByUser(name *nameChange) []*nameChange {
 	}
 	l.ScanVersions(name.key, name.after.VersionNumber, func(version *api.Entry, wasHead bool) bool {
 		isInEntry := version.VersionNumber > name.before.VersionNumber
-		if isInEntry && wasHead && version.User.GetUid() != oldest.after.User.GetUid() {
+		hasSameUsers := version.User.GetUid() == oldest.after.User.GetUid() && namespace.HaveEqualUIDs(version.Coauthors, oldest.after.Coauthors)
+		if isInEntry && wasHead && !hasSameUsers {
 			oldest.before = version
 			oldest = &nameChange{key: name.key, before: name.before, after: version}
 			parts = append(parts, oldest)
@@ -90,7 +91,7 @@ func (l *activityLog) describeChange(name *nameChange) *api.Activity {
 	}
 	row := &api.Activity{
 		Key: after.Key, Spelling: inode.Name, Kind: inode.Kind, User: after.User, CommitTime: after.CommitTime, SaveTime: after.SaveTime,
-		VersionNumber: after.VersionNumber, PreviousVersionNumber: before.VersionNumber,
+		VersionNumber: after.VersionNumber, PreviousVersionNumber: before.VersionNumber, Coauthors: after.Coauthors,
 	}
 	if namespace.IsDirectory(inode) {
 		row.DirectoryId = inode.FileId
@@ -144,6 +145,18 @@ func matchesUser(user *api.User, text string) bool {
 	return strings.EqualFold(user.GetName(), text) || strconv.FormatUint(uint64(user.GetUid()), 10) == text
 }
 
+// selectUser reports whether text matches the user of row or a coauthor, which it then exchanges with that user.
+func selectUser(row *api.Activity, text string) bool {
+	if matchesUser(row.User, text) {
+		return true
+	}
+	index := slices.IndexFunc(row.Coauthors, func(coauthor *api.User) bool { return matchesUser(coauthor, text) })
+	if index >= 0 {
+		row.User, row.Coauthors[index] = row.Coauthors[index], row.User
+	}
+	return index >= 0
+}
+
 // ReadActivity returns a page of this shard's rows. The caller applies the filters that need paths.
 func (v HistoryView) ReadActivity(request *api.ActivityRequest) *api.ActivityPage {
 	page, rowBytes, isHistorical := &api.ActivityPage{}, 0, false
@@ -155,7 +168,7 @@ func (v HistoryView) ReadActivity(request *api.ActivityRequest) *api.ActivityPag
 		}
 		isListed := row.Action != api.Activity_ARRIVAL && row.Action != api.Activity_ATTRIBUTES
 		hasAction := request.Action == api.Activity_ACTION_UNSPECIFIED || request.Action == row.Action
-		if (isListed || request.IncludesVersions) && hasAction && (request.User == "" || matchesUser(row.User, request.User)) {
+		if (isListed || request.IncludesVersions) && hasAction && (request.User == "" || selectUser(row, request.User)) {
 			if row.Cursor = []byte(last); request.IncludesVersions {
 				v.addVersions(row)
 			}

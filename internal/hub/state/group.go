@@ -31,11 +31,13 @@ func (g *group) reportCopy(key *api.Key) {
 	}
 }
 
-// isReplacedLater keeps the deletion in a save by rename out of the history.
+// isReplacedLater keeps the deletion in a save by rename out of the history. Another user's file is no part of that save.
 func (g *group) isReplacedLater(m *mutation) bool {
-	return slices.ContainsFunc(g.mutations[slices.Index(g.mutations, m)+1:], func(later *mutation) bool {
+	laterMutations := g.mutations[slices.Index(g.mutations, m)+1:]
+	index := slices.IndexFunc(laterMutations, func(later *mutation) bool {
 		return later.key == m.key && later.Inode != nil && later.isCompanion == m.isCompanion && later.Fence == m.Fence && later.Mode == m.Mode
 	})
+	return index >= 0 && (g.revision < 5 || laterMutations[index].User.GetUid() == m.User.GetUid())
 }
 
 type mutation struct {
@@ -70,7 +72,7 @@ func (m *mutation) isAuthorized(head *api.Inode) bool {
 func (m *mutation) newVersion(fence uint64) *api.Entry {
 	return &api.Entry{
 		Inode: m.Inode, VersionId: m.VersionId, Fence: fence, SaveTime: m.SaveTime, User: m.User, Client: m.Client,
-		RenamedTo: m.RenamedTo, RemovedPermissions: m.RemovedPermissions,
+		RenamedTo: m.RenamedTo, RemovedPermissions: m.RemovedPermissions, Coauthors: m.Coauthors,
 	}
 }
 

@@ -26,7 +26,7 @@ func completeEntry(key namespace.Key, head *api.Entry, feedPosition uint64) *api
 		Position: head.Position, Announced: head.Announced, DirectoryGeneration: head.DirectoryGeneration,
 		ConflictId: head.ConflictId, Hidden: head.Hidden, Fence: head.Fence, RenamedTo: head.RenamedTo, RemovedPermissions: head.RemovedPermissions,
 		CommitTime: head.CommitTime, SaveTime: head.SaveTime, User: head.User, Client: head.Client, FirstPosition: head.FirstPosition,
-		IsEditedCopy: head.IsEditedCopy,
+		IsEditedCopy: head.IsEditedCopy, Coauthors: head.Coauthors,
 	}
 	if entry.Position == 0 {
 		entry.Position = feedPosition

@@ -98,9 +98,9 @@ func (p *revertPlan) isUser(user *api.User) bool {
 	return p.users[userKey{user.GetUid(), user.GetOffice()}]
 }
 
-// isUserVersion reports whether the user has made version during the period.
+// isUserVersion reports whether the user alone has made version during the period.
 func (p *revertPlan) isUserVersion(version *api.Entry) bool {
-	return p.isUser(version.GetUser()) && version.GetCommitTime() >= p.startTime && !version.GetHidden()
+	return p.isUser(version.GetUser()) && len(version.GetCoauthors()) == 0 && version.GetCommitTime() >= p.startTime && !version.GetHidden()
 }
 
 // scanScope visits the user's rows in the scope, with their versions.
@@ -193,7 +193,7 @@ func (p *revertPlan) addOtherVersions(name *revertedName) {
 	}
 }
 
-// readOtherChanges records the rows that are not planned. It reports whether it has added a member of a set to the scope.
+// readOtherChanges records the rows that are not planned, and those that have a colleague's writes too. It reports whether it has added a member of a set to the scope.
 func (p *revertPlan) readOtherChanges() (isWidened bool, err error) {
 	if len(p.rows) == 0 {
 		return false, nil
@@ -206,8 +206,11 @@ func (p *revertPlan) readOtherChanges() (isWidened bool, err error) {
 		plannedPaths[foldPath(row.Path)] = true
 	}
 	err = scanRows(p.view, ancestor, &api.ActivityRequest{StartTime: p.startTime}, func(row *api.Activity) error {
-		if p.isPlanned[getRowKey(row)] || row.DirectoryId != "" {
+		if p.isPlanned[getRowKey(row)] && len(row.Coauthors) == 0 || row.DirectoryId != "" {
 			return nil
+		}
+		if len(row.Coauthors) > 0 && p.isUser(row.User) {
+			row.User = row.Coauthors[0]
 		}
 		isWidened = p.addOtherRow(row, row.Path, plannedPaths) || isWidened
 		if destination := row.Destination; destination != nil {

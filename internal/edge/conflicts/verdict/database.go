@@ -14,7 +14,13 @@ import (
 )
 
 // NoteRangeLock follows a byte-range lock through locker.
-func (j *Judge) NoteRangeLock(locker *opens.Handle) { GetTrackedHandle(locker).access.NoteLock() }
+func (j *Judge) NoteRangeLock(locker *opens.Handle) {
+	GetTrackedHandle(locker).hasRangeLock = true
+	GetTrackedHandle(locker).access.NoteLock()
+}
+
+// HasLockedRange reports whether the handle has taken a byte-range lock, and its client has not emptied the file since.
+func (t *TrackedHandle) HasLockedRange() bool { return t.hasRangeLock && t.access.IsLocked() }
 
 // findWriter returns a write handle of client on the file that has the name key, or nil.
 func (j *Judge) findWriter(key namespace.Key, client filesystem.ClientID) *opens.Handle {

@@ -106,6 +106,7 @@ func getSaveProgress(n *nodes.Node) *saveProgress {
 type handleProgress struct {
 	durableMarkerPosition uint64
 	hasInheritedSave      bool // the close by another process than the opener has saved changes
+	awaitsRollback        bool // a write of a database connection has been refused, and its next change undoes that transaction
 }
 
 func getHandleProgress(h *opens.Handle) *handleProgress {
@@ -229,6 +230,7 @@ func (s *Saver) recordChanges(
 		return s.flushes.AppendRecoveryCopy(saved, inode, draft, otherWrites...)
 	}
 	record := s.lifecycle.NewRecord(session, working.Editor(), inode, draft)
+	record.Mutation.Coauthors = working.ListCoauthors()
 	if record.Mutation.Replaced, record.Mutation.Client = replaced, uint64(working.EditorClient()); hasNewContent {
 		s.flushes.KeepUnderFormerName(writers, inode, draft)
 		isPatching := slices.ContainsFunc(writers, func(writer *opens.Handle) bool { return verdict.GetTrackedHandle(writer).Access().IsPatching() })

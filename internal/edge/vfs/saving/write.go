@@ -56,12 +56,31 @@ func (s *Saver) ZeroRange(id filesystem.HandleID, offset, length uint64) error {
 	})
 }
 
-// RefuseWrite returns cause, for a write of length bytes at offset or a change of the size with a length of 0.
+// sqliteHeader starts a SQLite database.
+const sqliteHeader = "SQLite format 3\x00"
+
+// RefuseWrite may block. It returns cause, for a write of length bytes at offset or a change of the size with a length of 0.
 func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, length int, cause error) error {
-	if !s.recoversFromFailedWrite(writer) {
+	if s.recoversFromFailedWrite(writer) {
+		return cause
+	}
+	if s.isDatabaseConnection(writer) {
+		getHandleProgress(writer).awaitsRollback, length = true, 0 // it does not repeat the write
+	}
+	if !s.monitor.IsClosed() {
 		s.flushes.RefuseWrite(writer, offset, length, cause)
 	}
 	return cause
+}
+
+// isDatabaseConnection may block. It reports whether writer has locked a SQLite database, whose journal may be in its program's memory.
+func (s *Saver) isDatabaseConnection(writer *opens.Handle) bool {
+	if !verdict.GetTrackedHandle(writer).HasLockedRange() {
+		return false
+	}
+	header := make([]byte, len(sqliteHeader))
+	_, _ = s.readFile(writer.Node(), header, 0) // a failure leaves zeros
+	return string(header) == sqliteHeader
 }
 
 // RefuseBlockedUser implements filesystem.FileSystem.
@@ -152,6 +171,10 @@ func (s *Saver) checkChange(writer *opens.Handle, offset int64) error {
 func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition uint64) {
 	written := writer.Node()
 	working := workingcopy.Get(written)
+	if progress := getHandleProgress(writer); progress.awaitsRollback {
+		progress.awaitsRollback = false
+		working.EndOwnRefusal(writer)
+	}
 	if record := working.FlushRecord(); record != nil && !working.IsSaving() && !slices.Contains(working.FlushedWriters(), writer) &&
 		working.FlushState() != workingcopy.FlushUnfinished &&
 		(record.Draft.GetSize() > 0 || record.Mutation.GetUser().GetUid() != writer.UID()) {

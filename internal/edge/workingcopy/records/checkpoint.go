@@ -137,6 +137,7 @@ func (c *Checkpoints) buildRecord(written *nodes.Node, draft *api.Draft) *oplog.
 		return nil
 	}
 	record := c.newCheckpointRecord(written.Key(), written.GetAttributes().Inode, workingcopy.Get(written).Editor(), draft)
+	record.Mutation.Coauthors = workingcopy.Get(written).ListCoauthors()
 	if c.policy.IsTemporaryFile(written) { // its rename would report the loss, so the copy is only listed
 		record.Mutation.Companion = true
 	}
