@@ -16,6 +16,23 @@ const listenBacklog = 16384
 
 // raiseListenBacklog sets listenBacklog on the sockets that smbd listens on so far. It is idempotent.
 func (i *instance) raiseListenBacklog() error {
+	return i.visitListeners(func(socket int) error { return unix.Listen(socket, listenBacklog) })
+}
+
+// countQueuedConnections returns how many connections smbd has not accepted yet. It omits the sockets that it cannot examine.
+func (i *instance) countQueuedConnections() (count uint32) {
+	_ = i.visitListeners(func(socket int) error {
+		info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			count += info.Unacked // the length of a listening socket's queue
+		}
+		return err
+	})
+	return count
+}
+
+// visitListeners calls visit with a duplicate of each socket that smbd listens on.
+func (i *instance) visitListeners(visit func(socket int) error) error {
 	processID := int(i.sessionID.Load())
 	process, err := unix.PidfdOpen(processID, 0)
 	if err != nil {
@@ -27,14 +44,14 @@ func (i *instance) raiseListenBacklog() error {
 	for _, entry := range entries {
 		if target, _ := os.Readlink(directory + entry.Name()); strings.HasPrefix(target, "socket:") {
 			descriptor, _ := strconv.Atoi(entry.Name())
-			err = errors.Join(err, raiseSocketBacklog(process, descriptor))
+			err = errors.Join(err, visitListener(process, descriptor, visit))
 		}
 	}
 	return err
 }
 
-// raiseSocketBacklog does nothing unless descriptor is a listening socket of the process with the pidfd process.
-func raiseSocketBacklog(process, descriptor int) error {
+// visitListener does nothing unless descriptor is a listening socket of the process with the pidfd process.
+func visitListener(process, descriptor int, visit func(socket int) error) error {
 	socket, err := unix.PidfdGetfd(process, descriptor, 0)
 	if errors.Is(err, unix.EBADF) {
 		return nil // it has been closed
@@ -45,5 +62,5 @@ func raiseSocketBacklog(process, descriptor int) error {
 	if isListening, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN); isListening == 0 {
 		return nil
 	}
-	return unix.Listen(socket, listenBacklog)
+	return visit(socket)
 }

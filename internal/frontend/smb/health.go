@@ -10,6 +10,7 @@ import (
 
 	"github.com/cloudsoda/go-smb2"
 
+	"leasefs/internal/core/channel"
 	"leasefs/internal/core/sharerules"
 )
 
@@ -18,13 +19,28 @@ const (
 	// The health check has a read-only account, whose random password only this process knows.
 	healthUserName = "leasefs-health"
 	healthUID      = minUID - 1
+	// maxHealthQueueLength is the most connections behind which a check logs on. smbd forks for each in turn, in up to 10 ms.
+	maxHealthQueueLength = 50
 )
 
 // CheckHealth does what a client does first: it logs on, connects to a share of the whole tree and opens its root directory.
+// Behind a long queue of connections it checks only that smbd accepts them. A logon would time out while an office returns
+// from a failover, and that would remove the virtual IP.
 func (s *Server) CheckHealth(ctx context.Context) error {
 	current := s.current.Load()
 	if current == nil || current.sessionID.Load() < 0 {
 		return errors.New("smbd is not running")
+	}
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	for queueLength := current.countQueuedConnections(); queueLength > maxHealthQueueLength; {
+		if err := channel.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("smbd accepts none of %d waiting connections: %w", queueLength, err)
+		}
+		previousLength := queueLength
+		if queueLength = current.countQueuedConnections(); queueLength > maxHealthQueueLength && queueLength < previousLength {
+			return nil
+		}
 	}
 	return current.openShare(ctx)
 }

@@ -54,7 +54,8 @@ func BenchmarkSimultaneousLogons(b *testing.B) {
 	for index := range userCount {
 		config.Users = append(config.Users, User{Name: fmt.Sprint("user", index), UID: 20_000 + uint32(index), Password: testPassword})
 	}
-	parentID := int(startServer(b, config).current.Load().sessionID.Load())
+	server := startServer(b, config)
+	parentID := int(server.current.Load().sessionID.Load())
 	parentStartTime := readCPUTime(parentID)
 	b.ResetTimer()
 	var clients errgroup.Group
@@ -77,6 +78,9 @@ func BenchmarkSimultaneousLogons(b *testing.B) {
 			return err
 		})
 	}
+	time.Sleep(time.Second)
+	checkStartTime := time.Now()
+	b.Log("health check:", server.CheckHealth(b.Context()), "after", time.Since(checkStartTime))
 	require.NoError(b, clients.Wait())
 	b.StopTimer()
 	var childTime time.Duration
