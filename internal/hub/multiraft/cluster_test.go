@@ -55,9 +55,15 @@ type testNode struct {
 	lostPeers   []string // as reported
 }
 
-type testTransport struct{ host *simnet.Host }
+type testTransport struct {
+	host *simnet.Host
+	node *testNode
+}
 
 func (t testTransport) Call(node string, request *api.RaftRequest, timeout time.Duration) (*api.RaftResponse, error) {
+	if t.node.cluster.observeRequest != nil {
+		t.node.cluster.observeRequest(request)
+	}
 	response, err := t.host.Call(node, timeout, func(server any) any { return server.(*Host).Handle(request) })
 	if err != nil {
 		return nil, err
@@ -73,6 +79,8 @@ type testCluster struct {
 	names        []string
 	acknowledged [testGroupCount]map[uint64]string
 	commandCount int
+
+	observeRequest func(*api.RaftRequest) // optional
 }
 
 // runCluster starts nodeCount nodes and runs body as a task.
@@ -132,7 +140,7 @@ func (n *testNode) start() {
 	n.process = n.machine.StartProcess()
 	attachment := n.cluster.network.Attach(n.name, n.process)
 	config := n.newConfig()
-	config.Transport = testTransport{attachment}
+	config.Transport = testTransport{attachment, n}
 	host, err := NewHost(config)
 	require.NoError(n.cluster.t, err)
 	n.host, attachment.Server = host, host

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"leasefs/api"
+	"leasefs/internal/net/wire"
 )
 
 // startProposals proposes count commands at once, and returns the errors of those that have returned.
@@ -44,5 +48,27 @@ func TestQueuedProposalsEndWithTheTerm(t *testing.T) {
 		c.requireConvergence()
 		c.writeAll(1)
 		require.EqualValues(t, 2, readUint64(leader.host.Group(0).NewSnapshot(), "count"))
+	})
+}
+
+func TestFollowersLearnOfCommitsWithoutExtraMessages(t *testing.T) {
+	const commandCount, followerCount = 50, 2
+	runCluster(t, 1, 3, func(c *testCluster) {
+		c.requireConvergence()
+		messageCounts := map[raftpb.MessageType]int{}
+		c.observeRequest = func(request *api.RaftRequest) {
+			for _, encoded := range request.Messages {
+				messageCounts[wire.MustUnmarshal("message", encoded.Message, &raftpb.Message{}).GetType()]++
+			}
+		}
+		for range commandCount {
+			require.True(t, c.tryWrite(c.nodes[0], 0, 0))
+			c.world.Sleep(20 * time.Millisecond)
+		}
+		c.waitUntil(2*heartbeatTicks*tickInterval, "the followers to apply all commands", c.isConverged)
+		// A heartbeat that crosses an append also causes an empty one.
+		for _, messageType := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgAppResp} {
+			require.InDelta(t, followerCount*commandCount, messageCounts[messageType], commandCount/5, messageType)
+		}
 	})
 }

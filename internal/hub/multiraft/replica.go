@@ -41,6 +41,8 @@ type replica struct {
 	term, vote uint64
 	confState  *raftpb.ConfState
 	slot       uint64
+	// controlIndex is that of the last entry without a command that this run has appended: a term's first, or a configuration change.
+	commitIndex, controlIndex uint64
 
 	servingTerm   uint64 // nonzero while this leader accepts requests
 	lastRequestID uint64
@@ -182,6 +184,7 @@ func (r *replica) processReadyLocked() {
 			break
 		}
 		ready := r.node.Ready()
+		omitsCommitNotices := ready.GetCommit() > r.commitIndex && r.commitIndex >= r.controlIndex
 		isVoteChanged := r.trackStateLocked(ready)
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
@@ -190,7 +193,10 @@ func (r *replica) processReadyLocked() {
 			case raft.LocalApplyThread:
 				r.scheduleApplyLocked(message)
 			default:
-				r.sendLocked(message)
+				// Only a leader serves requests, so a follower can learn of a command's commit from the next append or heartbeat.
+				if !omitsCommitNotices || message.GetType() != raftpb.MsgApp || len(message.GetEntries()) > 0 {
+					r.sendLocked(message)
+				}
 			}
 		}
 		r.readRounds.observeReadStates(ready.ReadStates)
@@ -203,7 +209,7 @@ func (r *replica) processReadyLocked() {
 func (r *replica) trackStateLocked(ready raft.Ready) (isVoteChanged bool) {
 	if !raft.IsEmptyHardState(ready.HardState) {
 		isVoteChanged = ready.GetTerm() != r.term || ready.GetVote() != r.vote
-		r.term, r.vote = ready.GetTerm(), ready.GetVote()
+		r.term, r.vote, r.commitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 	}
 	if isVoteChanged {
 		r.election.silentTicks = 0
@@ -250,6 +256,9 @@ func (r *replica) appendLocked(message *raftpb.Message, isVoteChanged bool) {
 		r.backlog.byteCount += sumEntryBytes(entries)
 		for _, entry := range entries {
 			writes = append(writes, newWrite(keys.formatLogKey(entry.GetIndex()), entry))
+			if !isCommand(entry) {
+				r.controlIndex = entry.GetIndex()
+			}
 		}
 	}
 	if message.Term != nil {
