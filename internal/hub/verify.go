@@ -78,6 +78,12 @@ func (n *Node) verifyAndDispatch(requester *api.Requester, request *api.HubReque
 // verifyContents skips what a rename or an attribute change takes from a head, even a damaged one. It does not
 // trust a head whose bytes are written again, because that is how a lost pack is repaired.
 func (n *Node) verifyContents(generation uint64, request *api.CommitRequest, contents []*api.Content) *api.HubError {
+	// Reading the heads takes a quorum. New names seldom have one, and for small files a head can only excuse a missing chunk.
+	if !slices.ContainsFunc(request.GetMutations(), func(m *api.Mutation) bool { return m.BaseVersionId != "" || m.Inode.GetContent().GetDepth() > 0 }) {
+		if err := n.config.Verifier.Verify(generation, contents, nil); err.GetCode() != api.HubError_UPLOAD_AGAIN {
+			return err
+		}
+	}
 	heads, err := n.readHeads(request)
 	if err != nil {
 		return err
