@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -74,6 +75,7 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 				return ctx.Err()
 			}
 			tasks.Go(func() {
+				growStack()
 				var payload []byte
 				response, err := s.server.serveCall(ctx, request.Method, request.Payload, nil)
 				if err == nil {
@@ -90,6 +92,15 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 			})
 		}
 	}
+}
+
+// growStack gives a new goroutine 16 KiB of stack while it has few frames. The runtime would otherwise copy it two or three
+// times in the depth of a handler, and adjust every frame each time.
+//
+//go:noinline
+func growStack() {
+	var frame [10 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // serveCall runs a unary call that has arrived outside gRPC's own dispatch.
