@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -261,16 +262,30 @@ func TestReaderDoesNotWaitForCacheWrites(t *testing.T) {
 	})
 }
 
+// countingLink counts the downloads in progress.
+type countingLink struct {
+	*fakeHub
+	downloadCount atomic.Int64
+}
+
+func (l *countingLink) ReadChunks(ctx context.Context, requests []*api.ChunkRequest, getPriority packstore.PriorityFunc, deliver func(int, *api.EncodedChunk) error) error {
+	l.downloadCount.Add(1)
+	defer l.downloadCount.Add(-1)
+	return l.fakeHub.ReadChunks(ctx, requests, getPriority, deliver)
+}
+
 func TestHandOffDoesNotWaitForTheCacheWritesOfOtherTransfers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
 		other, data, disk := newMachine(t, hub, 0), generateBytes(1, 3<<20), blockedDisk{&faultyDisk{MemFS: vfs.NewMem()}, make(chan struct{})}
 		largeRoot, root := uploadBytes(t, other, generateBytes(2, 40<<20)), uploadBytes(t, other, data)
-		store := must(Open(Config{Directory: "/data", Packs: hub, FS: disk}))
+		link := &countingLink{fakeHub: hub}
+		store := must(Open(Config{Directory: "/data", Packs: link, FS: disk}))
 		defer store.Close()
 		defer close(disk.unblocked)
 		store.Prefetch(largeRoot, content.UrgencyIdle)
 		time.Sleep(time.Minute)
 		require.Less(t, hub.bytesDown.Load(), int64(largeRoot.Size), "the prefetch waits for the disk")
+		require.Zero(t, link.downloadCount.Load(), "a download in progress would occupy the link's window")
 
 		requireDraft(t, store, content.NewDraft(root), data)
 		for round := range 2 { // the bases of the deltas are downloaded chunks, then uploaded ones

@@ -36,8 +36,9 @@ const (
 
 	// maxSaveCallGap covers the time between two calls of one save.
 	maxSaveCallGap = 20 * time.Millisecond
-	// savePauseFactor leaves the cache a quarter of the time of a disk that saves would keep busy.
+	// A pause for saves is a multiple of the wait for the disk. That wait includes the writes of large saves, so it needs a limit.
 	savePauseFactor = 3
+	maxSavePause    = 100 * time.Millisecond
 )
 
 var (
@@ -94,7 +95,7 @@ func (c *Cache) startWriteback(q *queue, offset uint32) {
 // yieldToSaves follows a wait for the disk, and leaves the disk to the saves since waitStartTime until they end. Each of their
 // further fsyncs would wait behind another range. The pause is proportional to the wait, so a disk that keeps up causes none.
 func (c *Cache) yieldToSaves(waitStartTime time.Time) {
-	deadline := time.Now().Add(savePauseFactor * time.Since(waitStartTime))
+	deadline := time.Now().Add(min(savePauseFactor*time.Since(waitStartTime), maxSavePause))
 	for checkTime := waitStartTime; c.config.GetLastSaveTime != nil && c.config.GetLastSaveTime().After(checkTime) && time.Now().Before(deadline); {
 		checkTime = time.Now()
 		time.Sleep(min(maxSaveCallGap, time.Until(deadline)))

@@ -43,12 +43,13 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func TestWritebackPausesOnlyForSavesAndInProportionToItsWait(t *testing.T) {
-	const slowWait = 100 * time.Millisecond
+	const slowWait = 30 * time.Millisecond
 	for name, test := range map[string]struct{ diskWait, saveEnd, expectedPause time.Duration }{ // saveEnd counts from the start of the wait
 		"earlier save":         {slowWait, -time.Millisecond, 0},
 		"save within the wait": {slowWait, slowWait / 2, maxSaveCallGap},
 		"save that continues":  {slowWait, slowWait + 3*maxSaveCallGap, 4 * maxSaveCallGap},
 		"endless saves":        {slowWait, time.Hour, savePauseFactor * slowWait},
+		"long wait":            {time.Second, time.Hour, maxSavePause},
 		"fast disk":            {0, time.Hour, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,13 +11,12 @@ import (
 	"leasefs/internal/core/packstore"
 	"leasefs/internal/edge/filestore/cache"
 	"leasefs/internal/edge/filestore/limiter"
-	"leasefs/internal/edge/filestore/task"
 )
 
 const (
-	minUnwrittenChunkCost   = 64 << 10 // limits the count of small chunks
-	maxUnwrittenChunkCount  = limiter.PoolCount * limiter.MinPoolSize / minUnwrittenChunkCost
-	maxUnwrittenReaderCount = 4 // the cache counts no more uses
+	maxQueueLength          = 8192 // binds only small chunks
+	maxUrgentRunLength      = 3    // with the random choice that follows, an eighth of the steps is left to the other queue
+	maxUnwrittenReaderCount = 4    // the cache counts no more uses
 )
 
 // cacheWriter moves downloaded and uploaded chunks to the cache, and serves them until then, so that a transfer waits
@@ -25,8 +24,10 @@ const (
 // delays no smaller or more urgent one.
 type cacheWriter struct {
 	fetcher *Fetcher
-	limiter *limiter.Limiter
-	queue   chan func()
+	// A commit must not depend on the downlink, so uploads have memory of their own.
+	downloadMemory, uploadMemory *limiter.Limiter
+	// urgentQueue has the writes of awaited transfers, and queue has all others.
+	urgentQueue, queue chan func()
 
 	mutex     sync.Mutex
 	unwritten map[uint64]*unwrittenChunk // by hash prefix
@@ -40,44 +41,100 @@ type unwrittenChunk struct {
 	readers []cache.Reader
 }
 
+// reservation is memory for some chunks, and the queue for their writes.
+type reservation struct {
+	writer  *cacheWriter
+	queue   chan<- func()
+	release func()
+}
+
 func newCacheWriter(f *Fetcher) *cacheWriter {
-	w := &cacheWriter{
-		fetcher: f, limiter: limiter.New(f.config.Tasks, func() uint64 { return limiter.MinPoolSize }),
-		queue: make(chan func(), maxUnwrittenChunkCount), unwritten: map[uint64]*unwrittenChunk{},
+	// The reservations of downloads in flight must leave room for the chunks that wait for the disk.
+	estimatePoolSize := func() uint64 {
+		return f.config.EstimateLink().ComputeDownloadWindow(limiter.HubTime) + limiter.MinPoolSize
 	}
-	f.config.Tasks.Go(func() { task.DrainQueue(f.config.Tasks, w.queue, func(step func()) { step() }) })
+	w := &cacheWriter{
+		fetcher: f, unwritten: map[uint64]*unwrittenChunk{},
+		downloadMemory: limiter.New(f.config.Tasks, estimatePoolSize), uploadMemory: limiter.New(f.config.Tasks, func() uint64 { return limiter.MinPoolSize }),
+		urgentQueue: make(chan func(), maxQueueLength), queue: make(chan func(), maxQueueLength),
+	}
+	f.config.Tasks.Go(w.drainQueues)
 	return w
 }
 
-// put blocks only while the memory for the result of getPriority is full.
-func (w *cacheWriter) put(added *unwrittenChunk, getPriority packstore.PriorityFunc) {
-	prefix, chunkCache := chunk.GetPrefix(added.ref.Hash), w.fetcher.config.Cache
+// drainQueues blocks until the store closes.
+func (w *cacheWriter) drainQueues() {
+	for {
+		for range min(len(w.urgentQueue), maxUrgentRunLength) {
+			(<-w.urgentQueue)()
+		}
+		select {
+		case step := <-w.urgentQueue:
+			step()
+		case step := <-w.queue:
+			step()
+		case <-w.fetcher.config.Tasks.Context().Done():
+			return
+		}
+	}
+}
+
+// reserve blocks while the memory for the result of getPriority is full, unless the store closes. The caller closes the result.
+func (w *cacheWriter) reserve(memory *limiter.Limiter, byteCount uint64, getPriority packstore.PriorityFunc) *reservation {
+	granted, err := memory.Acquire(byteCount, getPriority)
+	reserved := &reservation{writer: w, queue: w.queue, release: granted.Release}
+	if err != nil {
+		reserved.release = func() {}
+	} else if getPriority().Class == packstore.ClassAwaited {
+		reserved.queue = w.urgentQueue
+	}
+	return reserved
+}
+
+// put blocks like reserve.
+func (w *cacheWriter) put(memory *limiter.Limiter, added *unwrittenChunk, getPriority packstore.PriorityFunc) {
+	reserved := w.reserve(memory, uint64(len(added.data)), getPriority)
+	defer reserved.close()
+	reserved.put(added)
+}
+
+func (r *reservation) put(added *unwrittenChunk) {
+	w, prefix := r.writer, chunk.GetPrefix(added.ref.Hash)
 	w.mutex.Lock()
 	w.unwritten[prefix] = added
 	w.mutex.Unlock()
-	chunkCache.AddFeatures(prefix, added.sketch)
-	granted, err := w.limiter.Acquire(max(uint64(len(added.data)), minUnwrittenChunkCost), getPriority)
-	if err != nil {
-		return // the store has closed
-	}
-	w.enqueue(func() {
-		defer granted.Release()
-		w.fetcher.PutLocal(added.ref, added.data, added.sketch)
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		if w.unwritten[prefix] == added {
-			delete(w.unwritten, prefix)
-		}
-		added.release()
-		for _, reader := range added.readers {
-			chunkCache.MarkUsed(prefix, reader)
-		}
-	})
+	w.fetcher.config.Cache.AddFeatures(prefix, added.sketch)
+	w.enqueue(r.queue, func() { w.writeChunk(prefix, added) })
 }
 
-func (w *cacheWriter) enqueue(step func()) {
+// close frees the memory once the chunks are written.
+func (r *reservation) close() { r.writer.enqueue(r.queue, r.release) }
+
+func (w *cacheWriter) writeChunk(prefix uint64, queued *unwrittenChunk) {
+	if w.isNewest(prefix, queued) {
+		w.fetcher.PutLocal(queued.ref, queued.data, queued.sketch)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.unwritten[prefix] == queued {
+		delete(w.unwritten, prefix)
+	}
+	queued.release()
+	for _, reader := range queued.readers {
+		w.fetcher.config.Cache.MarkUsed(prefix, reader)
+	}
+}
+
+// isNewest is false after a later put of the same chunk, whose reference an earlier one must not replace.
+func (w *cacheWriter) isNewest(prefix uint64, queued *unwrittenChunk) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.unwritten[prefix] == queued
+}
+
+func (w *cacheWriter) enqueue(queue chan<- func(), step func()) {
 	select {
-	case w.queue <- step:
+	case queue <- step:
 	case <-w.fetcher.config.Tasks.Context().Done():
 	}
 }
@@ -125,7 +182,9 @@ func copyChunk(data []byte, buffer *cache.Buffer) []byte {
 
 // flush returns when the chunks that were put before are in the cache, or the store closes.
 func (w *cacheWriter) flush() {
-	done := make(chan struct{})
-	w.enqueue(func() { close(done) })
-	_ = w.fetcher.config.Tasks.Wait(done)
+	for _, queue := range []chan func(){w.queue, w.urgentQueue} {
+		done := make(chan struct{})
+		w.enqueue(queue, func() { close(done) })
+		_ = w.fetcher.config.Tasks.Wait(done)
+	}
 }

@@ -54,6 +54,7 @@ type batch struct {
 	isIndex    bool
 	done       chan struct{}
 	dependents atomic.Pointer[[]dependent] // replaced under Fetcher.mutex
+	reserved   *reservation                // set before the request; nil if each chunk reserves its own memory
 
 	// Guarded by Fetcher.mutex.
 	unfinished map[*download]struct{}

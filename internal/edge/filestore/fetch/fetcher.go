@@ -147,7 +147,8 @@ func (f *Fetcher) markUsed(ref *api.ChunkRef, reader cache.Reader) {
 // PutUploaded is PutLocal that waits for the disk only if transfers of the same priority outrun it.
 func (f *Fetcher) PutUploaded(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, getPriority packstore.PriorityFunc) {
 	ref, data = proto.CloneOf(ref), bufferpool.Clone(data)
-	f.writer.put(&unwrittenChunk{ref: ref, data: data, sketch: sketch, release: func() { bufferpool.Put(data) }, readers: []cache.Reader{cache.Uploader}}, getPriority)
+	uploaded := &unwrittenChunk{ref: ref, data: data, sketch: sketch, release: func() { bufferpool.Put(data) }, readers: []cache.Reader{cache.Uploader}}
+	f.writer.put(f.writer.uploadMemory, uploaded, getPriority)
 }
 
 // PutLocal writes a copy of a verified chunk that is durable at ref.
@@ -166,7 +167,7 @@ func (f *Fetcher) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
 			continue
 		}
 		if data, err := chunk.Decode(chunks[index], nil); err == nil {
-			f.writer.put(&unwrittenChunk{ref: ref, data: data, sketch: chunk.ComputeSketch(data), release: func() { bufferpool.Put(data) }},
+			f.writer.put(f.writer.downloadMemory, &unwrittenChunk{ref: ref, data: data, sketch: chunk.ComputeSketch(data), release: func() { bufferpool.Put(data) }},
 				func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} })
 		}
 	}
@@ -294,12 +295,26 @@ func (f *Fetcher) runBatches(batches [][]*download, onDone func()) {
 		var running sync.WaitGroup
 		for _, downloads := range batches {
 			started := downloads[0].batch
-			running.Go(func() { f.finishBatch(started, f.runBatch(downloads)) })
+			running.Go(func() { f.finishBatch(started, f.reserveAndRunBatch(downloads)) })
 		}
 		if running.Wait(); onDone != nil {
 			onDone()
 		}
 	})
+}
+
+// reserveAndRunBatch makes a batch that nobody awaits wait for memory before its request. If it waited during its delivery, its
+// undelivered bytes would fill the link's window, and awaited downloads would get none of it.
+func (f *Fetcher) reserveAndRunBatch(downloads []*download) error {
+	if started := downloads[0].batch; started.getPriority().Class != packstore.ClassAwaited {
+		var byteCount uint64
+		for _, next := range downloads {
+			byteCount += EstimateSize(next.ref)
+		}
+		started.reserved = f.writer.reserve(f.writer.downloadMemory, byteCount, started.getPriority)
+		defer started.reserved.close()
+	}
+	return f.runBatch(downloads)
 }
 
 // runBatch ends each of downloads, which belong to one batch. It retries damaged replies without deltas, and turns
@@ -393,7 +408,12 @@ func (f *Fetcher) decode(request *api.ChunkRequest, encoded *api.EncodedChunk) (
 func (f *Fetcher) finish(ended *download, data []byte) {
 	if ended.data = data; data != nil {
 		ended.referenceCount.Add(1)
-		f.writer.put(&unwrittenChunk{ref: ended.ref, data: data, sketch: chunk.ComputeSketch(data), release: ended.release}, ended.batch.getPriority)
+		arrived := &unwrittenChunk{ref: ended.ref, data: data, sketch: chunk.ComputeSketch(data), release: ended.release}
+		if ended.batch.reserved != nil {
+			ended.batch.reserved.put(arrived)
+		} else {
+			f.writer.put(f.writer.downloadMemory, arrived, ended.batch.getPriority)
+		}
 	}
 	f.mutex.Lock()
 	f.removeLocked(ended)

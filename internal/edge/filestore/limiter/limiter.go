@@ -16,7 +16,6 @@ import (
 const (
 	// SmallTransferSize is the largest remainder of a transfer that uses the pool for small ones.
 	SmallTransferSize = 4 << 20
-	PoolCount         = 2 * (int(packstore.ClassPrefetch) + 1)
 	MinPoolSize       = 16 << 20
 	MaxPoolSize       = 96 << 20 // fills 1 Gbit/s at a round trip of 250 ms, with an object store that takes 500 ms
 	// HubTime is the delay, beyond a round trip, with which a pool still fills the link.
@@ -32,7 +31,7 @@ type Limiter struct {
 	estimateWindow func() uint64
 
 	mutex     sync.Mutex
-	pools     [PoolCount]pool
+	pools     [2 * (packstore.ClassPrefetch + 1)]pool
 	waiters   []*Grant // oldest first
 	isPolling bool
 }
