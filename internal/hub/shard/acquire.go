@@ -16,6 +16,7 @@ type leaseService struct {
 	sessions *sessionTable
 	recalls  *recallTable
 	feed     *feed
+	withheld *withheldFeed
 	proposer *proposer
 
 	recentHolders recentHolders
@@ -45,11 +46,14 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 		if err = s.recalls.recallDirectory(c, request); err == nil || request.IsForSet && err.GetCode() == api.HubError_BUSY {
 			response.Grants, err = s.proposeAcquire(c, request) // the grant excludes a name that is in use
 		}
-		if err == nil && request.IsForSet {
+		if err == nil {
 			s.addDirectoryChanges(c, request, response)
 		}
 	default:
 		response, err = s.acquireName(c, key, request)
+	}
+	if err == nil && !request.IsAhead {
+		err = s.withheld.awaitGrant(c, key, response.Grants)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +78,7 @@ func (s *leaseService) acquireName(c *call, key namespace.Key, request *api.Acqu
 	defer func() { queued.leaveQueueLocked(response.GetPending()) }()
 	if response, err = s.awaitGrantLocked(queued, request); err == nil {
 		response.Grants = s.recentHolders.markMigratory(response.Grants, c.holder.Office, c.Scheduler.Now())
-		s.addEarlierChangesLocked(request, response)
+		s.addEarlierChangesLocked(c, request, response)
 	}
 	return response, err
 }
@@ -91,10 +95,13 @@ func (s *leaseService) checkSessionLocked(c *call, request *api.AcquireRequest) 
 	return nil
 }
 
-// addDirectoryChanges lets the holder use the directory lease of response without waiting for the feed, unless the changes are too many.
+// addDirectoryChanges lets the holder use the directory lease of a set without waiting for the feed, unless the changes are too many.
 func (s *leaseService) addDirectoryChanges(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if response.Grants = s.withheld.orderGrantsLocked(c.holder, response.Grants); !request.IsForSet {
+		return
+	}
 	entries, isComplete := s.feed.listChangesInLocked(request)
 	if len(response.Grants) == 1 && isComplete && s.feed.getPositionLocked() >= response.Grants[0].FeedPosition {
 		grant := proto.CloneOf(response.Grants[0])
@@ -104,10 +111,11 @@ func (s *leaseService) addDirectoryChanges(c *call, request *api.AcquireRequest,
 }
 
 // addEarlierChangesLocked orders the holder's reads in the directory after the grants of response.
-func (s *leaseService) addEarlierChangesLocked(request *api.AcquireRequest, response *api.AcquireResponse) {
+func (s *leaseService) addEarlierChangesLocked(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
 	if len(response.Grants) == 0 {
 		return
 	}
+	response.Grants = s.withheld.orderGrantsLocked(c.holder, response.Grants)
 	var isComplete bool
 	if response.Entries, isComplete = s.feed.listChangesInLocked(request); isComplete {
 		return
@@ -115,7 +123,7 @@ func (s *leaseService) addEarlierChangesLocked(request *api.AcquireRequest, resp
 	response.Grants = slices.Clone(response.Grants)
 	for index, grant := range response.Grants {
 		response.Grants[index] = proto.CloneOf(grant)
-		response.Grants[index].FeedPosition = s.feed.getPositionLocked()
+		response.Grants[index].FeedPosition = max(grant.FeedPosition, s.feed.getPositionLocked())
 	}
 }
 
@@ -218,11 +226,11 @@ func (s *leaseService) awaitOutcome(c *call, operationID string) *api.HubError {
 		}); err != nil {
 			return err
 		} else if outcome != nil {
-			return c.archiveCommit()
+			return s.withheld.archivePosition(c, position)
 		} else if c.getRemainingTime() <= 0 {
 			return state.NewError(api.HubError_UNAVAILABLE, "commit %s has not arrived", operationID)
 		}
-		s.feed.awaitChange(position, min(c.getRemainingTime(), recheckInterval)) // an outcome may change no name
+		s.withheld.awaitChange(position, min(c.getRemainingTime(), recheckInterval)) // an outcome may change no name
 	}
 }
 

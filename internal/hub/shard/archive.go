@@ -12,6 +12,8 @@ const (
 	resynchronizationTimeout = 90 * 24 * time.Hour
 	// expiryArchiveTimeout bounds how long an object store outage holds up the leader's other maintenance.
 	expiryArchiveTimeout = time.Second
+	// outcomeArchiveTimeout covers an increment on the slowest store that works. It can outlast its call, for the sake of a repetition.
+	outcomeArchiveTimeout = 30 * time.Second
 )
 
 // Archive holds a copy of the shard's state. Its methods block until it has all that the leader has applied.

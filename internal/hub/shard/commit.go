@@ -11,6 +11,7 @@ import (
 
 // commitService commits groups of mutations, in this shard or in a transaction of several.
 type commitService struct {
+	withheld     *withheldFeed
 	recalls      *recallTable
 	transactions *transactionTable
 	proposer     *proposer
@@ -163,6 +164,11 @@ func (s *commitService) commitLocally(c *call, command *api.CommitCommand) (*api
 			return nil, err
 		}
 	}
+	if len(restoring) > 0 { // the announcement of a link can be withheld behind this commit
+		if err := c.archiveCommit(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.restorer.restoreDirectories(c, restoring); err != nil {
 		return nil, err
 	}
@@ -183,7 +189,7 @@ func (s *commitService) archiveOutcome(c *call, operationID string) (err *api.Hu
 	}
 	wait := &archiveWait{done: c.newCond()}
 	s.archiveWaits[key] = wait
-	sched.RunUnlocked(&c.mutex, func() { err = c.archiveCommit() })
+	sched.RunUnlocked(&c.mutex, func() { err = c.newCall(c.requester, outcomeArchiveTimeout).archiveCommit() })
 	delete(s.archiveWaits, key)
 	wait.isDone, wait.isArchived = true, err == nil
 	wait.done.Broadcast()
@@ -255,12 +261,17 @@ func collectEntries(c *call, operationID string, keys []namespace.Key) ([]*api.E
 // readOutcomeEntries also completes the restorations that the operation has started.
 func (s *commitService) readOutcomeEntries(c *call, request *api.ReadEntriesRequest) (entries []*api.Entry, err *api.HubError) {
 	var directoryIDs []string
+	var position uint64
 	err = s.transactions.readUnlocked(c, request.Keys, func(view state.View) {
+		position = view.GetFeedPosition()
 		for _, key := range slices.Concat(request.Keys, view.GetOutcome(c.holder.Office, request.OperationId).GetCopies()) {
 			entries = append(entries, view.GetEntry(namespace.DecodeKey(key)))
 			directoryIDs = append(directoryIDs, key.DirectoryId)
 		}
 	})
+	if err == nil {
+		err = s.withheld.awaitEntries(c, position, entries)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (l *leader) serveRequest(c *call, request *api.HubRequest) (response *api.H
 	case *api.HubRequest_Lookup:
 		response.Lookup, err = l.queries.lookUpName(c, body.Lookup)
 	case *api.HubRequest_List:
-		response.List, err = listDirectories(c, body.List)
+		response.List, err = l.queries.listDirectories(c, body.List)
 	case *api.HubRequest_RemoveDirectory:
 		response.Directory, err = l.directories.removeDirectory(c, body.RemoveDirectory)
 	case *api.HubRequest_MoveDirectory:

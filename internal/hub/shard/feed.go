@@ -53,11 +53,10 @@ func (f *feed) awaitPublishedLocked(cursor uint64, waitEnd time.Duration) {
 	sched.WaitUntil(f.Scheduler, f.advanced, waitEnd-f.Scheduler.Now(), func() bool { return f.isClosed || f.published > cursor })
 }
 
-// awaitChange waits until the feed is beyond position, the term ends, or timeout has passed.
-func (f *feed) awaitChange(position uint64, timeout time.Duration) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	sched.WaitUntil(f.Scheduler, f.appended, timeout, func() bool { return f.isClosed || f.position > position })
+// skipToLocked advances to position over records that only the stored feed has.
+func (f *feed) skipToLocked(position uint64) {
+	f.position, f.recent, f.recentBytes = position, nil, 0
+	f.wakePollsLocked()
 }
 
 func (f *feed) appendRecordLocked(record *api.FeedRecord, hasAnnouncement bool) {

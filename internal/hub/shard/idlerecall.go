@@ -42,7 +42,7 @@ func (s *leaseService) acquireAhead(c *call, request *api.AcquireRequest) (respo
 	if sched.RunUnlocked(&c.mutex, func() { response.Grants, err = s.proposeAcquire(c, uncontended) }); err != nil {
 		return nil, err
 	}
-	s.addEarlierChangesLocked(request, response)
+	s.addEarlierChangesLocked(c, request, response)
 	return response, nil
 }
 

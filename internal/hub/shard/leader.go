@@ -23,6 +23,7 @@ type leader struct {
 	// The tables follow the applied entries, and propose nothing.
 	sessions     *sessionTable
 	feed         *feed
+	withheld     *withheldFeed
 	recalls      *recallTable
 	transactions *transactionTable
 	readers      *readerTable
@@ -48,26 +49,31 @@ func startLeader(config Config, group *multiraft.Group, raftTerm uint64, deferCo
 	t, view := newTerm(config, group, raftTerm), state.NewView(snapshot)
 
 	sessions, feed, transactions := newSessionTable(t, view), newFeed(t, view.GetFeedPosition()), newTransactionTable(t, view)
-	recalls, readers := newRecallTable(t, sessions), newReaderTable(t, sessions, feed, transactions)
+	withheld := newWithheldFeed(t, feed)
+	if t.Archive != nil {
+		t.Archive = withheld
+		t.Scheduler.Go(withheld.runReleases)
+	}
+	recalls, readers := newRecallTable(t, sessions), newReaderTable(t, sessions, feed, withheld, transactions)
 	proposer := newProposer(t, recalls, transactions, readers, deferCommit)
 	coordinator := &coordinator{term: t, transactions: transactions, proposer: proposer, coordinating: map[string]bool{}}
 	restorer := &restorer{term: t, proposer: proposer, mayBeNeeded: true}
 	l := &leader{
-		term: t, sessions: sessions, feed: feed, recalls: recalls, transactions: transactions, readers: readers,
+		term: t, sessions: sessions, feed: feed, withheld: withheld, recalls: recalls, transactions: transactions, readers: readers,
 		proposer: proposer, coordinator: coordinator, restorer: restorer,
 		sessionService: &sessionService{
-			term: t, sessions: sessions, feed: feed, readers: readers, proposer: proposer,
+			term: t, sessions: sessions, feed: feed, withheld: withheld, readers: readers, proposer: proposer,
 			regrantWait: lease.ComputeRegrantWait(config.LeaseTerm), officeList: view.Offices().GetOfficeList(),
 		},
-		leases: &leaseService{sessions: sessions, recalls: recalls, feed: feed, proposer: proposer},
+		leases: &leaseService{sessions: sessions, recalls: recalls, feed: feed, withheld: withheld, proposer: proposer},
 		commits: &commitService{
 			recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator, restorer: restorer,
-			archiveWaits: map[operationKey]*archiveWait{},
+			withheld: withheld, archiveWaits: map[operationKey]*archiveWait{},
 		},
 		saves:       &saveRunner{term: t, transactions: transactions, readers: readers, proposer: proposer},
 		directories: &directoryService{sessions: sessions, recalls: recalls, transactions: transactions, proposer: proposer, coordinator: coordinator},
 		copier:      &documentCopier{proposer: proposer, restorer: restorer},
-		queries:     &queryService{term: t, sessions: sessions, recalls: recalls, transactions: transactions},
+		queries:     &queryService{term: t, sessions: sessions, withheld: withheld, recalls: recalls, transactions: transactions},
 		isMigrating: view.IsMigrating(),
 	}
 	t.Scheduler.Go(l.runMaintenance)
@@ -86,6 +92,7 @@ func (l *leader) close() {
 	l.term.closed.Broadcast()
 	l.transactions.wakeAllLocked()
 	l.feed.wakeAllLocked()
+	l.withheld.wakeAllLocked()
 	l.recalls.wakeAllPollsLocked()
 	l.readers.wakeAllLocked()
 	l.recalls.wakeAllWaitersLocked()
@@ -97,9 +104,10 @@ func (l *leader) observeResult(result *state.Result) {
 	defer l.term.mutex.Unlock()
 	for _, holder := range l.sessions.observeResultLocked(result) {
 		l.recalls.observeExpiryLocked(holder)
+		l.withheld.observeExpiryLocked(holder)
 	}
 	if result.Feed != nil {
-		l.feed.appendRecordLocked(result.Feed, result.HasAnnouncement)
+		l.withheld.observeResultLocked(result)
 		l.recalls.observeChangesLocked(result.Feed.Entries)
 	}
 	l.recalls.observeReleasesLocked(result)

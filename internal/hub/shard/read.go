@@ -14,15 +14,30 @@ import (
 type queryService struct {
 	*term
 	sessions     *sessionTable
+	withheld     *withheldFeed
 	recalls      *recallTable
 	transactions *transactionTable
 }
 
 func (s *queryService) lookUpName(c *call, request *api.LookupRequest) (*api.LookupResponse, *api.HubError) {
 	response := &api.LookupResponse{}
-	return response, s.transactions.readUnlocked(c, []*api.Key{request.Key}, func(view state.View) {
-		response.Entry = view.GetEntry(namespace.DecodeKey(request.Key))
+	keys := []*api.Key{request.Key}
+	readUnlocked := func(read func(state.View)) *api.HubError { return s.transactions.readUnlocked(c, keys, read) }
+	return response, s.readArchived(c, readUnlocked, keys, func(view state.View, archived archivedView) {
+		response.Entry = archived.getEntry(view, namespace.DecodeKey(request.Key))
 	})
+}
+
+// readArchived calls read with a state from readState, and the archivedView of the directories of keys.
+func (s *queryService) readArchived(c *call, readState func(func(state.View)) *api.HubError, keys []*api.Key, read func(state.View, archivedView)) *api.HubError {
+	var viewErr *api.HubError
+	err := readState(func(view state.View) {
+		var archived archivedView
+		if archived, viewErr = s.withheld.getView(c, view, keys...); viewErr == nil {
+			read(view, archived)
+		}
+	})
+	return cmp.Or(err, viewErr)
 }
 
 // Budget limits the entries and bytes of a response. It is not exhausted before its first entry.
@@ -45,17 +60,17 @@ func (b *Budget) Spend(entry *api.Entry) bool {
 }
 
 // listDirectories returns pages for a prefix of the request's directories. An empty page counts as an entry.
-func listDirectories(c *call, request *api.ListRequest) (*api.ListResponse, *api.HubError) {
+func (s *queryService) listDirectories(c *call, request *api.ListRequest) (*api.ListResponse, *api.HubError) {
 	response := &api.ListResponse{}
-	return response, c.readConfirmed(func(view state.View) {
-		budget, position := Budget{EntryCount: int(request.EntryLimit)}, view.GetFeedPosition()
+	return response, s.readArchived(c, c.readConfirmed, request.Directories, func(view state.View, archived archivedView) {
+		budget := Budget{EntryCount: int(request.EntryLimit)}
 		for _, start := range request.Directories {
 			if budget.IsExhausted() {
 				return
 			}
-			page := &api.ListPage{Start: start, Last: true, FeedPosition: position}
+			page := &api.ListPage{Start: start, Last: true, FeedPosition: archived.position}
 			view.ScanEntries(namespace.DecodeKey(start), func(entry *api.Entry) bool {
-				if entry.Inode == nil && !entry.Announced && entry.DirectoryGeneration == 0 && entry.RemovedPermissions == nil {
+				if entry = archived.selectArchived(entry); entry.Inode == nil && !entry.Announced && entry.DirectoryGeneration == 0 && entry.RemovedPermissions == nil {
 					return true
 				}
 				if page.Last = budget.Spend(entry); page.Last {
@@ -93,24 +108,39 @@ func (s *queryService) listHistory(c *call, request *api.HistoryRequest) (*api.H
 		}
 		read = c.readState // that has confirmed the leadership
 	}
-	return response, read(func(view state.View) {
+	// The state at a past time must not change later, so that read waits for a withheld version.
+	var awaited []*api.Entry
+	var position uint64
+	err := s.readArchived(c, read, []*api.Key{request.Key}, func(view state.View, archived archivedView) {
+		findHead := func(key namespace.Key) *api.Entry {
+			version := view.History().FindHeadAt(key, request.AtTime)
+			if archived.isWithheld(version) {
+				awaited, position = append(awaited, version), view.GetFeedPosition()
+			}
+			return version
+		}
 		switch {
 		case key.Name == "":
 			view.ScanEntries(namespace.Key{DirectoryID: key.DirectoryID, Name: request.AfterName}, func(head *api.Entry) bool {
-				version := view.History().FindHeadAt(namespace.DecodeKey(head.Key), request.AtTime)
+				version := findHead(namespace.DecodeKey(head.Key))
 				return version.GetInode() == nil || addVersion(version)
 			})
 		case request.AtTime != 0:
-			if version := view.History().FindHeadAt(key, request.AtTime); version != nil {
+			if version := findHead(key); version != nil {
 				addVersion(version)
 			}
 		default:
 			view.History().ScanWithExpired(key, request.BeforeVersionNumber, func(version *api.Entry, _ bool) bool {
-				view.Copies().LimitListedCopy(version)
-				return addVersion(version)
+				selected := archived.selectArchived(version)
+				view.Copies().LimitListedCopy(selected)
+				return selected.VersionNumber != version.VersionNumber || addVersion(selected) // a commit can change a version in place
 			})
 		}
 	})
+	if err != nil || awaited == nil {
+		return response, err
+	}
+	return response, s.withheld.awaitEntries(c, position, awaited)
 }
 
 func (s *queryService) findLinks(c *call, request *api.FindLinksRequest) (links []*api.DirectoryLink, err *api.HubError) {

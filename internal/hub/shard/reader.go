@@ -33,14 +33,15 @@ type readerTable struct {
 	*term
 	sessions     *sessionTable
 	feed         *feed
+	withheld     *withheldFeed
 	transactions *transactionTable
 
 	byKey   map[readerKey]*reader
 	ordered []*reader // the same readers, in a reproducible order
 }
 
-func newReaderTable(t *term, sessions *sessionTable, feed *feed, transactions *transactionTable) *readerTable {
-	r := &readerTable{term: t, sessions: sessions, feed: feed, transactions: transactions, byKey: map[readerKey]*reader{}}
+func newReaderTable(t *term, sessions *sessionTable, feed *feed, withheld *withheldFeed, transactions *transactionTable) *readerTable {
+	r := &readerTable{term: t, sessions: sessions, feed: feed, withheld: withheld, transactions: transactions, byKey: map[readerKey]*reader{}}
 	for session := range sessions.iterateSessionsLocked() {
 		// An earlier leader may have granted freshness just before this term began.
 		office := session.holder.Office
@@ -85,14 +86,19 @@ func (r *readerTable) watchFeed(c *call, request *api.WatchRequest) (response *a
 	}
 	response = &api.WatchResponse{Cursor: request.Cursor}
 	err = c.readConfirmed(func(view state.View) {
-		byteCount := 0
+		c.mutex.Lock()
+		byteCount, end := 0, r.feed.getPositionLocked()
+		c.mutex.Unlock()
 		if !view.ScanFeed(request.Cursor, func(record *api.FeedRecord) bool {
+			if response.Cursor >= end {
+				return false
+			}
 			response.Entries = append(response.Entries, record.Entries...)
 			response.Cursor++
 			byteCount += proto.Size(record)
 			return byteCount < MaxResponseBytes
 		}) {
-			response.Cursor, response.ResetCatalog = view.GetFeedPosition(), true
+			response.Cursor, response.ResetCatalog = min(view.GetFeedPosition(), end), true
 		}
 	})
 	return response, err
@@ -140,6 +146,9 @@ func (r *readerTable) recordCursorLocked(requester *api.Requester, cursor uint64
 func (r *readerTable) awaitBarrier(c *call, position uint64) (barrierPosition uint64, err *api.HubError) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := r.withheld.awaitReleaseLocked(c, position); err != nil {
+		return 0, err
+	}
 	own := readerKey{c.requester.GetOffice(), c.requester.GetEpoch()}
 	// Freshness that is granted from now on includes the present position.
 	barrierPosition = r.feed.getPositionLocked()

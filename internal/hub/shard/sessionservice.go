@@ -18,6 +18,7 @@ type sessionService struct {
 	*term
 	sessions    *sessionTable
 	feed        *feed
+	withheld    *withheldFeed
 	readers     *readerTable
 	proposer    *proposer
 	regrantWait time.Duration
@@ -62,7 +63,7 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		Generation: result.Sessions[0].Generation, LeaseTerm: int64(c.LeaseTerm), AwaitedOffice: s.sessions.getAwaitedOffice(),
 		WasExpired: result.WasExpired, HasUnconfirmedFences: result.Sessions[0].HasUnconfirmedFences, Clock: c.readClock(),
 	}
-	return response, c.readState(func(view state.View) {
+	err = c.readState(func(view state.View) {
 		response.Revocations = view.Leases().ListRevocations(c.holder, request.RevocationCursor)
 		response.RevocationCursor = view.GetSession(c.holder).RevocationCount
 		response.FeedPosition, response.RestorePosition = view.GetFeedPosition(), view.Offices().GetRestorePosition()
@@ -75,6 +76,26 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 		}
 		response.MayReclaim = view.Offices().MayReclaim(c.holder, request.PreviousGeneration)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return response, s.omitWithheldCommits(c, response)
+}
+
+// omitWithheldCommits lowers the feed position of response to the one that its leases need. The office uses no lease before it.
+func (s *sessionService) omitWithheldCommits(c *call, response *api.OpenSessionResponse) *api.HubError {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := s.withheld.awaitAppliedLocked(c, response.FeedPosition); err != nil {
+		return err
+	}
+	response.Leases = s.withheld.orderGrantsLocked(c.holder, response.Leases)
+	position := s.feed.getPositionLocked()
+	for _, grant := range response.Leases {
+		position = max(position, grant.FeedPosition)
+	}
+	response.FeedPosition = min(response.FeedPosition, position)
+	return nil
 }
 
 // omitKnownLeases removes from response the leases of each of known that is right.

@@ -104,8 +104,9 @@ func (v View) findVersion(key namespace.Key, versionID string) (found *api.Entry
 
 // nameChange is the net effect of a log entry on one name.
 type nameChange struct {
-	key           namespace.Key
-	before, after *api.Entry
+	key                namespace.Key
+	before, after      *api.Entry
+	isOnlyAnnouncement bool
 	// For the activity log: a directory has moved to directoryDestination, or here.
 	directoryDestination *api.Key
 	isDirectoryArrival   bool
@@ -152,6 +153,7 @@ func (t *nameTable) updateHead(key namespace.Key, update func(record *api.NameRe
 		t.changes, t.changesByKey[key] = append(t.changes, name), name
 	}
 	update(record)
+	name.isOnlyAnnouncement = false
 	record.Head.Position = t.shard.FeedPosition + 1
 	if name.after = completeEntry(key, record.Head, 0); !t.shard.HasLineage {
 		name.after.RenamedTo = nil // a replica of an earlier version stores the feed without it
@@ -223,13 +225,17 @@ func (t *nameTable) putVersion(key namespace.Key, record *api.VersionRecord) {
 
 func (t *nameTable) setAnnounced(key namespace.Key, isAnnounced bool) *api.NameRecord {
 	t.result.HasAnnouncement = t.result.HasAnnouncement || isAnnounced
-	return t.updateHead(key, func(record *api.NameRecord) {
+	earlier := t.findChange(key)
+	isOnlyAnnouncement := earlier == nil || earlier.isOnlyAnnouncement
+	updated := t.updateHead(key, func(record *api.NameRecord) {
 		// A deletion keeps its order among the versions of other names. A replica without control version 6 would not store that.
 		if head := record.Head; head.Inode == nil && head.User != nil && t.shard.HasNtfsFolding {
 			head.FirstPosition = getFirstPosition(head)
 		}
 		record.Head.Announced = isAnnounced
 	})
+	t.findChange(key).isOnlyAnnouncement = isOnlyAnnouncement
+	return updated
 }
 
 // clearUnusedAnnouncement keeps the mark of a locked name, and of an absent name with a lease.
@@ -270,7 +276,9 @@ func (t *nameTable) publishChanges() {
 	}
 	t.result.Feed = &api.FeedRecord{}
 	for _, name := range t.changes {
-		t.result.Feed.Entries = append(t.result.Feed.Entries, name.after)
+		if t.result.Feed.Entries = append(t.result.Feed.Entries, name.after); !name.isOnlyAnnouncement {
+			t.result.PreviousHeads = append(t.result.PreviousHeads, name.before)
+		}
 	}
 	t.shard.FeedPosition++
 	t.shard.FeedBytes += uint64(proto.Size(t.result.Feed))
