@@ -16,7 +16,7 @@ from its catalog. After the restore of a backup the same code repaired file sets
 
 | Option | Result |
 |---|---|
-| Also hold the feed and all reads until a commit is archived | Not built. A grant carries the head, so no office could open any file in an outage of the store. A reader can therefore see a commit for one PUT before it is archived. Its office still has it in the log, and repeats it. |
+| Also hold the feed and all reads until a commit is archived | Not built. A grant carries the head, so no office could open any file in an outage of the store. Only [the unarchived commits are withheld](#a-commit-is-withheld-until-it-is-archived). |
 | Copies beside their originals | The backup may lack the directory or its restriction. That was the source of the path limits and of six exposures. |
 | Decide by the fence alone | Wrong guess. New files, journals and directories have no fence, and reached the restored tree. |
 | Prepare a group once | Wrong guess. A commit that was in flight during the restore was repeated without its set. `call` now ends when the epoch changes. |
@@ -32,31 +32,44 @@ An editor whose filer also fails over cannot reopen the file until her edit sess
 
 Seed 1000011514 (at 6d58674b) fails `P2` without a loss: a hub was destroyed 0.2 s after it had given an office's lease a new fence, and the next one listed the former fence to the same office. No commit had used the new one. It is [fixed](bugs/rebuild-accepts-revoked-fence.md).
 
-## Open: a commit is visible before it is archived
+## A commit is withheld until it is archived
 
-`durability/rebuild_undoes_commit_that_was_read` holds the archive's PUT. Another office reads the new version, the hub is lost and rebuilt, and that office's write-open then loads the old one.
-The save is not lost: it returns with its office. The window is one PUT, but lasts for a whole outage of the store for the commits that were applied before the hub noticed it.
+Only the author's response used to wait for the archive. The feed, reads and grants showed the applied state, so [a rebuilt hub could lack a commit that others had read](bugs/rebuild-undoes-commit-that-was-read.md).
 
-The cause is that the feed (`appendRecordLocked`), lookups, listings, the history and grants all read the applied state, and only the author's response waits (`archiveCommit`). This design is not built:
+The leader now keeps the first unarchived commit, and every record after it, from its feed (`shard/withheld.go`). Nothing changes at the edge or in a format.
 
-1. **The archived position.** After each increment the writer reports the feed position of the state that it has stored. The leader adds it to its next command, so a successor knows it while the store is down.
-   A commit above it is *withheld*. The leader indexes those commits' names, and a new leader reads them from the stored feed. `checkArchiveWorks` bounds the index to about 5 s of commits.
-2. **The feed has two cursors.** A response omits withheld commits, and carries the announcements behind them. Its *announcement cursor* is acknowledged for the barrier and for freshness, as the one cursor is now.
-   Its *commit cursor* stops before the first withheld commit, is the one that the catalog stores, and is where the next poll resumes. Entries have positions, so a repeated one changes nothing.
-   A heartbeat and a grant name both positions, or `IsLeaseValid` would wait for a commit that cannot arrive.
-3. **Reads get the previous version.** For a withheld name, lookups, listings, the history and a grant's changes return what the history has at the archived position. They must not wait, as they do for a prepared transaction.
-   A new name shows as announced, which it was. The author's office is no exception, because its log has the save.
-4. **Only the grants of withheld names wait,** with those of their sets and of their directory's lease. They are rare, since the author keeps its lease until it has the response.
-5. A filer of an earlier version has one cursor, and is served as now.
+- Polls, heartbeats, lease sessions and listings all name the position before that commit. So offices stay fresh and use their leases while the store is down.
+- Lookups, listings and the list of versions return the previous heads, which the leader keeps in memory. A read at a past time waits if it would return a withheld version, because its result must not change later.
+- A grant waits for a withheld change of its own name. It also waits for the other changes in its directory that already count as done: a participant's part of a transaction, an import, and a commit whose lease session has expired.
+  If the archive fails, the name is refused as for a failing commit. An optional grant gets the previous head, and the feed position from which it is usable.
+- A new name is created only after the feed has released its announcement.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Stop the one cursor at the archived position | Announcements wait behind a withheld commit, so each creation and move in that shard waits for the store. |
-| Archive a commit before it is applied | Its outcome depends on the state at its place in the log, so it needs a second command and locks on its names: one more round of Raft for every commit. |
+| Two cursors, so that announcements pass a withheld commit | The earlier design, which changed every use of a cursor at the edge. Wrong guess: only a commit or a move ever waits for an announcement, and both need the store anyway. One cursor suffices if the hub never names a position beyond it. |
+| Serve reads from the snapshot of the last increment | Not built. A listing would be older than the cursor, and lack the announcements in between. |
+| Archive a commit before it is applied | Not built. Its outcome depends on the state at its place in the log, so it needs a second command and locks on its names: one more round of Raft for every commit. |
 | Let readers return the commit to a rebuilt hub | That was the design of the witnesses, above. |
+| Hold a read until the archive has it, for a bounded time | Not built. It shortens the window only while the store works. |
 
-Others would see a save one PUT later. A hand-off would not be slower, because it already waits for the response. The work is in the reads of step 3, and in every use of a cursor at the edge.
-The simulation should first hold the archive's writes as a fault of its own.
+On simulated time, with three hub nodes, a round trip of 100 ms and requests to the store of 20 to 50 ms, 150 times each. A third office creates files in the same directory. Times are median and p99 in ms.
+
+| | 3 commits a second: before | After | 43 a second: before | After |
+|---|---|---|---|---|
+| A lease move behind a commit, from when the holder sends both | 138, 182 | 137, 169 | 151, 189 | 148, 186 |
+| The grant of a free name | 102, 102 | 102, 102 | 102, 103 | 102, 103 |
+| The commit of a new name, just after its grant | 231, 277 | 234, 289 | 238, 281 | 257, 324 |
+| From a commit's start until another office's feed has it | 150, 201 | 157, 230 | 153, 202 | 198, 279 |
+
+It was not measured on a real store.
+
+## Open: a new leader shows an unarchived commit
+
+A new leader withholds nothing from earlier terms. If the leader changes while a commit is unarchived, others can read it until the successor's first increment, and a hub that is lost before then lacks it.
+That window is three requests, or the rest of an outage of the store. `durability/rebuild_after_restart_undoes_read_commit` shows it.
+
+While the store is down, the successor cannot tell whether the last increment was stored and its commits answered. If it withheld them, a fresh catalog could lack an answered commit, and the next holder of a lock file would read old data.
+The log would have to record each increment before its commits are answered, and the state would have to keep the previous heads. That adds a round of Raft to every commit, and was not built.
 
 ## Replaced tests
 

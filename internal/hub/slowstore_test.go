@@ -53,7 +53,7 @@ func TestCommitsFinishAtThePaceOfASlowStore(t *testing.T) {
 					require.Less(t, c.measure(func() { grant.Entry = leeds.mustCall(request).Commit.Entries[0] }), requestTime*3/2)
 					require.NoError(t, c.waitForLeader(rootShard).node.FindArchiveError())
 				}
-				require.Less(t, stop(), 3*requestTime)
+				require.Less(t, stop(), 4*requestTime, "a new name waits for its announcement and its commit, and a repetition once more")
 				c.setRequestTime(objects, testPutTime)
 				c.destroyAll()
 				leeds.resynchronize()

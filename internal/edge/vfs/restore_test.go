@@ -200,7 +200,7 @@ func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 		}
 		f.perth.as(2).write("plan", "v2")
 		f.world.Sleep(time.Second)
-		require.Equal(t, "v2", f.leeds.as(1).read("plan"))
+		require.Equal(t, "v1", f.leeds.as(1).read("plan"), "the archive lacks the commit")
 		f.restoreHub()
 		_, text := f.leeds.as(1).edit("plan")
 		require.Equal(t, "v2", text)
