@@ -32,7 +32,7 @@ func (n *Node) CloseOffice(office string) error {
 	})
 }
 
-// listOlderNodes implements shard.Config.ListOlderNodes. A node reports no version below closureVersion.
+// listOlderNodes is the parameter of shard.New. A node reports no version below closureVersion.
 func (n *Node) listOlderNodes(controlVersion uint32) []string {
 	if controlVersion < closureVersion {
 		return nil

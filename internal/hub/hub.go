@@ -116,8 +116,8 @@ func NewNode(config Config) (*Node, error) {
 		n.shards = append(n.shards, shard.New(shard.Config{
 			Machine:   state.Machine{Shard: index, ShardCount: config.ShardCount, FeedBytes: cmp.Or(config.FeedBytes, state.DefaultFeedBytes)},
 			LeaseTerm: config.LeaseTerm, Scheduler: n.tasks, Router: n.router, Logger: config.Logger,
-			Archive: n.getArchive(index), Audit: config.Audit, UsageInterval: config.UsageInterval, ListOlderNodes: n.listOlderNodes,
-		}, config.DeferCommit))
+			Archive: n.getArchive(index), Audit: config.Audit, UsageInterval: config.UsageInterval,
+		}, config.DeferCommit, n.listOlderNodes))
 		machines = append(machines, n.wrapMachine(index, n.shards[index]))
 	}
 	machines = append(machines, n.wrapMachine(config.ShardCount, registry.StateMachine{}))

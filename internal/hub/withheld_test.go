@@ -107,8 +107,7 @@ func TestOtherNamesAreServedBesideAnUnarchivedCommit(t *testing.T) {
 	runWithUnarchivedCommit(t, func(c *unarchivedCommit) {
 		c.world.Sleep(25 * time.Second)
 		directory := c.perth.newAcquire(namespace.Key{DirectoryID: namespace.RootID}, time.Second)
-		grants := append(c.perth.mustCall(directory).Acquire.Grants, c.perth.acquire(newRootKey("other")), c.perth.acquire(newRootKey("further")))
-		require.Len(t, grants, 3)
+		grants := []*api.Grant{c.perth.mustCall(directory).Acquire.Grants[0], c.perth.acquire(newRootKey("other")), c.perth.acquire(newRootKey("further"))}
 		page := c.perth.list(&api.ListRequest{Directories: []*api.Key{{DirectoryId: namespace.RootID}}})[0]
 		positions := []uint64{
 			page.FeedPosition, c.perth.lookUp(newRootKey("absent")).Position, c.perth.openSession(rootShard, 0).FeedPosition,

@@ -62,12 +62,17 @@ type writer struct {
 	chain           chain
 	isChainKnown    bool // chain is complete, and of this generation
 	awaitedSequence uint64
-	listTime        time.Duration
-	isListAwaited   bool
-	isListing       bool // checkChain is running
+	listing         listingState
 	isSnapshotting  bool
 	lastError       error
 	puts            incrementPuts
+}
+
+// listingState describes the listings that check the chain.
+type listingState struct {
+	startTime time.Duration // of the last one that has succeeded
+	isAwaited bool
+	isRunning bool // in checkChain
 }
 
 // incrementPuts describes the PUTs of increments, which run in tasks.
@@ -140,14 +145,14 @@ func (a *Archiver) awaitWriter(timeout time.Duration, condition waitCondition) (
 	if sched.RunUnlocked(&a.mutex, func() { header, err = w.readHeader() }); err != nil {
 		return err
 	}
-	w.awaitedSequence, w.isListAwaited = max(w.awaitedSequence, header.Sequence), w.isListAwaited || mustList
+	w.awaitedSequence, w.listing.isAwaited = max(w.awaitedSequence, header.Sequence), w.listing.isAwaited || mustList
 	w.changed.Broadcast()
 	for deadline := start + timeout; ; {
 		remaining, failure := deadline-a.config.Scheduler.Now(), w.findFailureLocked()
 		switch {
 		case w.isStopped():
 			return multiraft.ErrNotLeader
-		case w.isChainKnown && w.chain.sequence >= header.Sequence && (!mustList || w.listTime >= start):
+		case w.isChainKnown && w.chain.sequence >= header.Sequence && (!mustList || w.listing.startTime >= start):
 			return nil
 		case mayFail && failure != nil:
 			return failure
@@ -199,7 +204,7 @@ func (w *writer) awaitNextRoundLocked() error {
 	for periodEnd := scheduler.Now() + incrementInterval; !w.isStopped() && puts.err == nil; {
 		isAwaited, dueTime := w.awaitedSequence > max(w.chain.sequence, puts.sentSequence), periodEnd
 		switch {
-		case !w.isChainKnown || puts.runningCount == 0 && (isAwaited || w.isListAwaited && !w.isSnapshotting && !w.isListing):
+		case !w.isChainKnown || puts.runningCount == 0 && (isAwaited || w.listing.isAwaited && !w.isSnapshotting && !w.listing.isRunning):
 			return nil
 		case puts.runningCount == 0:
 		case isAwaited && puts.runningCount < maxOverlapCount && puts.runningBytes < maxOverlapBytes:
@@ -257,14 +262,14 @@ func (w *writer) listIfDue(generation uint64) (isChainKnown bool, err error) {
 	now := w.config.Scheduler.Now()
 	if w.isChainKnown {
 		// A listing that overlaps the pruning of a snapshot could show a gap.
-		if !w.isSnapshotting && !w.isListing && (w.isListAwaited || now-w.listTime >= listInterval) {
+		if !w.isSnapshotting && !w.listing.isRunning && (w.listing.isAwaited || now-w.listing.startTime >= listInterval) {
 			sequence := w.chain.sequence
-			w.isListing, w.isListAwaited = true, false
+			w.listing.isRunning, w.listing.isAwaited = true, false
 			w.config.Scheduler.Go(func() { w.checkChain(generation, sequence, now) })
 		}
 		return true, nil
 	}
-	w.isListAwaited = false
+	w.listing.isAwaited = false
 	var found chain
 	var manifest *api.ArchiveObject
 	sched.RunUnlocked(&w.mutex, func() {
@@ -288,7 +293,7 @@ func (w *writer) listIfDue(generation uint64) (isChainKnown bool, err error) {
 		return false, errSuperseded
 	}
 	w.isCompared = true
-	w.chain, w.listTime, w.isChainKnown, w.puts.sentSequence = found, now, found.isComplete(manifest), 0
+	w.chain, w.listing.startTime, w.isChainKnown, w.puts.sentSequence = found, now, found.isComplete(manifest), 0
 	return w.isChainKnown, nil
 }
 
@@ -303,8 +308,8 @@ func (w *writer) checkChain(generation, sequence uint64, startTime time.Duration
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isListing = false; found.isComplete(manifest) {
-		w.listTime = max(w.listTime, startTime)
+	if w.listing.isRunning = false; found.isComplete(manifest) {
+		w.listing.startTime = max(w.listing.startTime, startTime)
 	} else {
 		w.isChainKnown = false
 	}
@@ -386,7 +391,7 @@ func (w *writer) putIncrement(name objectName, increment *api.ArchiveObject, byt
 	case err == nil && w.isChainKnown && name.number <= c.sequence: // a listing may have found its predecessor missing
 		puts.lastDuration = w.config.Scheduler.Now() - startTime
 		c.sequence, c.increments, c.incrementBytes = max(c.sequence, name.sequence), append(c.increments, name), c.incrementBytes+storedBytes
-		if !w.isSnapshotting && !w.isListing && c.isSnapshotDue() {
+		if !w.isSnapshotting && !w.listing.isRunning && c.isSnapshotDue() {
 			w.isSnapshotting = true
 			w.config.Scheduler.Go(w.compactArchive)
 		}

@@ -31,15 +31,14 @@ type Config struct {
 	Logger        *slog.Logger
 	Audit         io.Writer // may be nil
 	UsageInterval time.Duration
-	// ListOlderNodes returns the running nodes that cannot apply a command of controlVersion. It may be nil.
-	ListOlderNodes func(controlVersion uint32) []string
 }
 
 // Shard implements multiraft.StateMachine and multiraft.Observer.
 type Shard struct {
-	config      Config
-	deferCommit func()
-	audit       auditBuffer
+	config         Config
+	deferCommit    func()
+	listOlderNodes func(controlVersion uint32) []string
+	audit          auditBuffer
 	// appliedVersion is the highest control version among the commands that this process has applied.
 	appliedVersion atomic.Uint32
 
@@ -52,8 +51,9 @@ type Shard struct {
 
 // New returns a replica that serves nothing before Start. deferCommit may be nil. It precedes each commit that no other
 // office waits for, and blocks while more urgent work waits for a processor.
-func New(config Config, deferCommit func()) *Shard {
-	return &Shard{config: config, deferCommit: deferCommit}
+// listOlderNodes returns the running nodes that cannot apply a command of controlVersion.
+func New(config Config, deferCommit func(), listOlderNodes func(controlVersion uint32) []string) *Shard {
+	return &Shard{config: config, deferCommit: deferCommit, listOlderNodes: listOlderNodes}
 }
 
 // Start connects the replica to its Raft group.
@@ -132,10 +132,10 @@ func (s *Shard) Serve(request *api.ForwardRequest) *api.ForwardResponse {
 // Once the log has such a command, that node stops anyway, and its restarts must not interrupt the offices.
 func (s *Shard) checkReplicaVersions(request *api.ForwardRequest) *api.HubError {
 	office, version := request.Requester.GetOffice(), request.Requester.GetControlVersion()
-	if version <= s.appliedVersion.Load() || office == "" || s.config.ListOlderNodes == nil || request.GetRequest().GetHeartbeat() != nil {
+	if version <= s.appliedVersion.Load() || office == "" || request.GetRequest().GetHeartbeat() != nil {
 		return nil
 	}
-	if nodes := s.config.ListOlderNodes(version); len(nodes) > 0 {
+	if nodes := s.listOlderNodes(version); len(nodes) > 0 {
 		return state.NewError(api.HubError_UNAVAILABLE, "office %q has control version %d; upgrade the hub nodes %q first", office, version, nodes)
 	}
 	return nil
