@@ -34,6 +34,8 @@ const (
 	// A shard without a renewal for lateShardAge also gets heartbeats that wait for up to lateHeartbeatWait.
 	lateShardAge      = 2 * time.Second
 	lateHeartbeatWait = 10 * time.Second
+	// responseTimeout is the longest with which the first heartbeat of an outage fails before its shards count as cut off.
+	responseTimeout = hubsession.DisconnectTimeout - hubsession.HeartbeatInterval
 	// maxOpenAttempts bounds the OpenSession calls in flight for one shard.
 	maxOpenAttempts = 2
 	// maxSlowOpenTime lets the list of maxIdleLeases arrive at 1 Mbit/s.
@@ -227,7 +229,7 @@ func (r *Renewer) sendHeartbeat(shards []*hubsession.Shard, wait time.Duration) 
 		heartbeat.Shards, serials[shard.Index()] = append(heartbeat.Shards, part), part.GetOpenFilesSerial()
 	}
 	sendTime, standby := r.monitor.Now(), r.primaryTerm.ReadStandbyClock()
-	response, err := r.hubCalls.CallAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+hubsession.HeartbeatTimeout+extraTimeout)
+	response, err := r.hubCalls.CallAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+responseTimeout+extraTimeout)
 	for _, shard := range shards {
 		if slices.Contains(response.GetHeartbeat().GetLateShards(), shard.Index()) {
 			shard.NoteLateRenewal(sendTime)
