@@ -2,6 +2,7 @@ package hub
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,14 +54,18 @@ type pendingHeartbeat struct {
 }
 
 // serveHeartbeat blocks. A shard that has not answered is late while this node hears a majority of its replicas, even during an election.
+// A request without shards renews nothing, and asks that of all shards.
 func (n *Node) serveHeartbeat(requester *api.Requester, request *api.HeartbeatRequest) *api.HeartbeatResponse {
-	response, isAnswered := n.renewals.renewSessions(requester, request), make([]bool, n.config.ShardCount)
-	for _, renewal := range response.Shards {
-		isAnswered[renewal.Shard] = true
-	}
+	response, isUnanswered := n.renewals.renewSessions(requester, request), slices.Repeat([]bool{len(request.Shards) == 0}, int(n.config.ShardCount))
 	for _, heartbeat := range request.Shards {
-		if !isAnswered[heartbeat.Shard] && n.host.Group(multiraft.GroupID(heartbeat.Shard)).HearsMajority() {
-			response.LateShards = append(response.LateShards, heartbeat.Shard)
+		isUnanswered[heartbeat.Shard] = true
+	}
+	for _, renewal := range response.Shards {
+		isUnanswered[renewal.Shard] = false
+	}
+	for index := range n.config.ShardCount {
+		if isUnanswered[index] && n.host.Group(multiraft.GroupID(index)).HearsMajority() {
+			response.LateShards = append(response.LateShards, index)
 		}
 	}
 	return response

@@ -64,6 +64,8 @@ func TestShardIsLateOnlyWhileAMajorityOfItsNodesIsHeard(t *testing.T) {
 					return leeds.sendTo(c.nodes[0], leeds.newHeartbeat(), 3*time.Second).GetHeartbeat()
 				}
 				require.Empty(t, sendHeartbeat().GetLateShards())
+				withoutShards := &api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{}}}
+				require.Len(t, leeds.mustCall(withoutShards).GetHeartbeat().GetLateShards(), testShardCount)
 				c.interceptForward = func(*testNode, *api.ForwardRequest, bool) { c.world.Sleep(2 * time.Second) }
 				response := sendHeartbeat()
 				require.NotEmpty(t, response.GetLateShards())

@@ -177,3 +177,16 @@ func TestStarvedHolderIsNotUnreachableAtItsFirstLateHeartbeat(t *testing.T) {
 		require.NoError(t, *err)
 	})
 }
+
+func TestOfficeIsNotCutOffWhenResponsesBecomeSlowAtOnce(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		f.perth.as(1).write("plan.dwg", "base")
+		f.waitUntilConverged()
+		f.leeds.DelayResponse = func(*api.HubRequest) time.Duration { return 3500 * time.Millisecond }
+		f.world.Sleep(3 * time.Second)
+		err := f.leeds.as(1).startWriteOpen("plan.dwg")
+		f.world.Sleep(20 * time.Second)
+		require.NoError(t, *err)
+	})
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	MaxControlRequestBytes = 32 << 20
 	// A node that has heard from no majority for this long may be isolated, and the caller should try another.
 	revocationWaitTimeout = 3 * time.Second
+	// heartbeatWaitTimeout is the default wait of api.HeartbeatRequest. The waits for revocations end with it too.
+	heartbeatWaitTimeout = time.Second
 )
 
 // The patterns of all nodes of a role.
@@ -106,6 +109,11 @@ func (s controlService) Call(ctx context.Context, request *api.HubRequest) (*api
 	if refusal := refuseOversized(request); refusal != nil {
 		return refusal, nil
 	}
+	if heartbeat := request.GetHeartbeat(); heartbeat != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(time.Duration(heartbeat.GetWait()), heartbeatWaitTimeout))
+		defer cancel()
+	}
 	err := s.checkCaller(ctx)
 	if err == nil {
 		response := s.handle(GetPeer(ctx).Office, request)
@@ -113,17 +121,20 @@ func (s controlService) Call(ctx context.Context, request *api.HubRequest) (*api
 			return omitXattrs(request, response), nil
 		}
 	}
+	if request.GetHeartbeat() != nil && !errors.Is(err, errRevoked) {
+		// Without shards a heartbeat changes nothing, and only asks which shards are late, so it needs no current revocations.
+		return s.handle(GetPeer(ctx).Office, &api.HubRequest{FormatVersion: request.GetFormatVersion(), Epoch: request.GetEpoch(),
+			LeaseSessionId: request.GetLeaseSessionId(), Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{}}}), nil
+	}
 	return &api.HubResponse{Error: &api.HubError{Code: api.HubError_UNAVAILABLE, Message: err.Error()}}, nil
 }
 
 func (s controlService) checkCaller(ctx context.Context) error {
 	waitCtx, cancel := context.WithTimeout(ctx, revocationWaitTimeout)
 	defer cancel()
-	if err := s.awaitRevocations(waitCtx); err != nil {
-		return err
-	}
+	err := s.awaitRevocations(waitCtx)
 	if caller := getClient(ctx); s.server.credentials.IsRevoked(caller.identity, caller.generation) {
 		return errRevoked
 	}
-	return nil
+	return err
 }

@@ -111,3 +111,28 @@ func TestCommittedAttributesCrossTheLinkOnce(t *testing.T) {
 		require.Less(t, time.Since(startTime), 1600*time.Millisecond)
 	})
 }
+
+func TestNodeWithoutCurrentRevocationsOnlyReportsLateShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDeployment(t)
+		server := transport.NewServer(d.issue(pki.Identity{Role: pki.RoleHub, Node: "hub"}), transport.AnyEdge)
+		server.ServeControl(func(_ string, request *api.HubRequest) *api.HubResponse {
+			if request.GetHeartbeat() == nil || len(request.GetHeartbeat().GetShards()) > 0 {
+				t.Errorf("the hub serves %v", request)
+			}
+			return &api.HubResponse{Heartbeat: &api.HeartbeatResponse{LateShards: []uint32{1}}}
+		}, func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		conn := d.dial(leedsA, transport.AnyHub, d.serve(server, d.network.Listen("hub", 100*time.Millisecond, 0)))
+		require.NoError(t, conn.WaitConnected(t.Context()))
+		caller, heartbeat := transport.NewControlCaller(conn), &api.HeartbeatRequest{Shards: []*api.ShardHeartbeat{{Shard: 1}}}
+		response, err := caller.Call(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, 2*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, []uint32{1}, response.GetHeartbeat().GetLateShards())
+		response, err = caller.Call(emptyCommit, timeout)
+		require.NoError(t, err)
+		require.Equal(t, api.HubError_UNAVAILABLE, response.GetError().GetCode())
+	})
+}

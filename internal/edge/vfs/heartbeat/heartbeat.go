@@ -231,7 +231,7 @@ func (r *Renewer) sendHeartbeat(shards []*hubsession.Shard, wait time.Duration) 
 	sendTime, standby := r.monitor.Now(), r.primaryTerm.ReadStandbyClock()
 	response, err := r.hubCalls.CallAllShards(&api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: heartbeat}}, wait+responseTimeout+extraTimeout)
 	for _, shard := range shards {
-		if slices.Contains(response.GetHeartbeat().GetLateShards(), shard.Index()) {
+		if shard.IsOpen() && slices.Contains(response.GetHeartbeat().GetLateShards(), shard.Index()) {
 			shard.NoteLateRenewal(sendTime)
 		}
 	}
