@@ -1749,9 +1749,12 @@ func (x *LeaseRef) GetFence() uint64 {
 // Heartbeat renews lease sessions and freshness. A shard that does not answer promptly is left out
 // of the response, so that it delays no other.
 type HeartbeatRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardHeartbeat      `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	Wait          int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"` // for the slowest shard; 0 means one second
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardHeartbeat      `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Wait   int64                  `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"` // for the slowest shard; 0 means one second
+	// Without shards: the standby reports that its primary runs late. That renews nothing, but delays the verdict that the
+	// lease session is unreachable, for a bounded time.
+	IsFromStandby bool `protobuf:"varint,3,opt,name=is_from_standby,json=isFromStandby,proto3" json:"is_from_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1801,13 @@ func (x *HeartbeatRequest) GetWait() int64 {
 		return x.Wait
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetIsFromStandby() bool {
+	if x != nil {
+		return x.IsFromStandby
+	}
+	return false
 }
 
 type ShardHeartbeat struct {
@@ -6840,10 +6850,11 @@ const file_hub_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\v2\x0e.leasefs.GrantR\x06leases\"@\n" +
 	"\bLeaseRef\x12\x1e\n" +
 	"\x03key\x18\x01 \x01(\v2\f.leasefs.KeyR\x03key\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x04R\x05fence\"W\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\"\x7f\n" +
 	"\x10HeartbeatRequest\x12/\n" +
 	"\x06shards\x18\x01 \x03(\v2\x17.leasefs.ShardHeartbeatR\x06shards\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x03R\x04wait\"\xe4\x02\n" +
+	"\x04wait\x18\x02 \x01(\x03R\x04wait\x12&\n" +
+	"\x0fis_from_standby\x18\x03 \x01(\bR\risFromStandby\"\xe4\x02\n" +
 	"\x0eShardHeartbeat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +

@@ -56,6 +56,14 @@ type pendingHeartbeat struct {
 // serveHeartbeat blocks. A shard that has not answered is late while this node hears a majority of its replicas, even during an election.
 // A request without shards renews nothing, and asks that of all shards.
 func (n *Node) serveHeartbeat(requester *api.Requester, request *api.HeartbeatRequest) *api.HeartbeatResponse {
+	if request.IsFromStandby {
+		forwarded := &api.HeartbeatRequest{IsFromStandby: true}
+		for index := range n.config.ShardCount {
+			forwarded.Shards = append(forwarded.Shards, &api.ShardHeartbeat{Shard: index}) // no lease session has generation 0
+		}
+		n.renewals.renewSessions(requester, forwarded)
+		return &api.HeartbeatResponse{}
+	}
 	response, isUnanswered := n.renewals.renewSessions(requester, request), slices.Repeat([]bool{len(request.Shards) == 0}, int(n.config.ShardCount))
 	for _, heartbeat := range request.Shards {
 		isUnanswered[heartbeat.Shard] = true
@@ -85,7 +93,7 @@ func (b *renewalBatcher) renewSessions(requester *api.Requester, request *api.He
 		batch := &b.openRound.batches[heartbeat.Shard]
 		batch.heartbeats = append(batch.heartbeats, pending)
 		batch.requests = append(batch.requests, newForward(heartbeat.Shard, requester, &api.HubRequest{
-			Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{Shards: request.Shards[index : index+1]}},
+			Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{Shards: request.Shards[index : index+1], IsFromStandby: request.IsFromStandby}},
 		}))
 	}
 	wait := cmp.Or(time.Duration(request.Wait), defaultHeartbeatWait)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasefs/api"
+	"leasefs/internal/core/lease"
 )
 
 func TestHeartbeatsOfManyOfficesShareForwardedRequests(t *testing.T) {
@@ -78,4 +79,24 @@ func TestShardIsLateOnlyWhileAMajorityOfItsNodesIsHeard(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStandbyKeepsASilentPrimaryReachableForABoundedTime(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")
+		leeds.writeFile(planKey)
+		c.world.Sleep(2 * time.Second)
+		leeds.cut()
+		report := &api.HubRequest{FormatVersion: api.FormatVersion, Epoch: leeds.epoch, LeaseSessionId: leeds.sessionID,
+			Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{IsFromStandby: true}}}
+		c.nodes[0].process.Go(func() {
+			for ; ; c.world.Sleep(time.Second) {
+				c.nodes[0].node.Handle(leeds.name, report)
+			}
+		})
+		require.True(t, perth.mustCall(perth.newAcquire(planKey, lease.MaxExtraTimeout)).GetAcquire().GetPending())
+		refusal := perth.requireError(api.HubError_BUSY, perth.newAcquire(planKey, 5*time.Second)).GetRefusal()
+		require.True(t, refusal.GetUnreachable())
+		require.Less(t, time.Duration(refusal.GetAvailableIn()), testWait-lease.MaxExtraTimeout, "a report renews nothing")
+	})
 }

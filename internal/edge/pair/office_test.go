@@ -39,12 +39,13 @@ const (
 
 // testOffice is a pair and a registry on simulated clocks, disks and links.
 type testOffice struct {
-	t        *testing.T
-	world    *simsched.World
-	network  *simnet.Network
-	universe *simcontent.Universe
-	registry *memkv.Store
-	a, b     *testMachine
+	latenessReports []*api.HubRequest
+	t               *testing.T
+	world           *simsched.World
+	network         *simnet.Network
+	universe        *simcontent.Universe
+	registry        *memkv.Store
+	a, b            *testMachine
 	// salvaged holds the contents of the records that were passed to Config.Salvage.
 	salvaged           map[string]bool
 	abandonedSessionID string // of the last such call
@@ -196,6 +197,10 @@ type testHubCaller struct {
 }
 
 func (c testHubCaller) Call(request *api.HubRequest, timeout time.Duration) (*api.HubResponse, error) {
+	if request.GetHeartbeat().GetIsFromStandby() {
+		c.office.latenessReports = append(c.office.latenessReports, request)
+		return &api.HubResponse{}, nil
+	}
 	if c.office.isPackCondemned && len(request.GetRegistry().GetUpdate().GetRecords()) > 0 {
 		return &api.HubResponse{Error: &api.HubError{Code: api.HubError_UPLOAD_AGAIN}}, nil
 	}

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"leasefs/api"
+	"leasefs/internal/core/control"
 	"leasefs/internal/edge/pair/monitor"
+	"leasefs/internal/edge/pair/registryclient"
+	"leasefs/internal/edge/pair/stream"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	// comparisonTimeout is on the machine's clock. minComparisonInterval bounds the CPU time that the measurements take from the standby.
 	comparisonTimeout     = 8 * time.Second
 	minComparisonInterval = 15 * time.Second
+	// latenessReportInterval lets a report arrive between the time at which a heartbeat is overdue and the hub's verdict.
+	latenessReportInterval = 900 * time.Millisecond
 	// handoverTimeout is the time in which the standby must claim an epoch, or the primary resumes.
 	handoverTimeout     = 4 * time.Second
 	minHandoverInterval = time.Minute
@@ -35,11 +40,15 @@ type cpuComparison struct {
 	standbyShare            float64
 }
 
-// runStarvationMonitorLocked advances the run clock, and makes a starved primary hand over to a healthy standby.
+// runStarvationMonitorLocked advances the run clock. A starved primary hands over to a healthy standby, and until then the standby reports it.
 func (m *Machine) runStarvationMonitorLocked() {
-	comparison, nextRequestTime := m.newCPUComparison(), time.Duration(0)
+	comparison := m.newCPUComparison()
+	var nextRequestTime, nextReportTime time.Duration
 	for m.monitor.Sleep(monitor.TickInterval) {
-		m.monitor.RunClock().RecordTick()
+		if m.monitor.RunClock().RecordTick(); m.monitor.Now() >= nextReportTime && m.isPrimaryLateLocked() {
+			nextReportTime = m.monitor.Now() + latenessReportInterval
+			m.reportLatePrimaryLocked()
+		}
 		switch now := m.monitor.Now(); {
 		case m.monitor.RunClock().CountLateTicks() <= monitor.MaxHealthyTickCount:
 			comparison = m.newCPUComparison()
@@ -53,6 +62,21 @@ func (m *Machine) runStarvationMonitorLocked() {
 			comparison = m.newCPUComparison()
 		}
 	}
+}
+
+// isPrimaryLateLocked is true only on a standby that can take over.
+func (m *Machine) isPrimaryLateLocked() bool {
+	return m.following.IsMember() && (m.partner.HasLateMessages() || m.monitor.Now() > m.following.ComputeProbeTime()+stream.ProbeMargin)
+}
+
+// reportLatePrimaryLocked makes other offices wait for this one, whose primary may be unable to send a heartbeat in time.
+func (m *Machine) reportLatePrimaryLocked() {
+	state := m.store.State()
+	request := &api.HubRequest{
+		Epoch: state.GetRank().GetEpoch(), LeaseSessionId: state.GetHistory().GetLeaseSessionId(),
+		Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{IsFromStandby: true}},
+	}
+	m.config.Scheduler.Go(func() { _, _ = control.Call(m.config.Hub, request, registryclient.CallTimeout) }) // the next report repeats it
 }
 
 func (m *Machine) newCPUComparison() *cpuComparison {

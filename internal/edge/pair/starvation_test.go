@@ -146,3 +146,21 @@ func TestOverloadedPrimaryHandsOverOnlyToAStandbyWithMoreCPUTime(t *testing.T) {
 		require.Less(t, o.measure(func() { o.waitUntil("a save on b", func() bool { return b.trySave("y") == nil }) }), 30*time.Second)
 	})
 }
+
+func TestStandbyReportsItsPrimaryOnlyWhileThatIsLate(t *testing.T) {
+	runPair(t, func(o *testOffice, a, _ *testMachine) {
+		a.save("x")
+		o.sleep(5 * time.Second)
+		require.Empty(t, o.latenessReports)
+		stop := a.starve(600 * time.Millisecond)
+		o.sleep(5 * time.Second)
+		require.GreaterOrEqual(t, len(o.latenessReports), 4)
+		require.Equal(t, a.primaryTerm.LeaseSessionID(), o.latenessReports[0].GetLeaseSessionId())
+		require.Equal(t, a.primaryTerm.State().Epoch, o.latenessReports[0].GetEpoch())
+		stop()
+		o.sleep(15 * time.Second)
+		o.latenessReports = nil
+		o.sleep(5 * time.Second)
+		require.Empty(t, o.latenessReports)
+	})
+}

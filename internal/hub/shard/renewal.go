@@ -22,6 +22,8 @@ func (s *sessionService) renewSessions(c *call, requests []*api.ForwardRequest) 
 		if session, err := s.sessions.getGenerationLocked(calls[index], getHeartbeat(request).Generation); err == nil {
 			session.contactTime = arrivalTime // the office is reachable, however long the quorum takes
 			session.timeout.Adopt(arrivalTime, time.Duration(getHeartbeat(request).ExtraTimeout))
+		} else if session != nil && request.GetRequest().GetHeartbeat().GetIsFromStandby() {
+			session.noteLatePrimary(arrivalTime)
 		}
 	}
 	var err *api.HubError
@@ -59,6 +61,14 @@ func (s *sessionService) renewSessions(c *call, requests []*api.ForwardRequest) 
 		}
 	}
 	return &api.HubResponse{Heartbeat: &api.HeartbeatResponse{Shards: renewals}}, nil
+}
+
+// noteLatePrimary keeps a session whose heartbeat is overdue reachable for another unreachableTimeout, within lease.MaxExtraTimeout.
+// A primary that has too little CPU time even for that heartbeat will either send it or be replaced by the standby.
+func (s *leaseSession) noteLatePrimary(now time.Duration) {
+	if silence := now - s.contactTime; silence > unreachableTimeout/2 && s.isReachable(now) {
+		s.timeout.Adopt(now, max(s.timeout.Extra(), silence))
+	}
 }
 
 func getHeartbeat(request *api.ForwardRequest) *api.ShardHeartbeat {

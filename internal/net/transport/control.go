@@ -19,7 +19,8 @@ const (
 	// A node that has heard from no majority for this long may be isolated, and the caller should try another.
 	revocationWaitTimeout = 3 * time.Second
 	// heartbeatWaitTimeout is the default wait of api.HeartbeatRequest. The waits for revocations end with it too.
-	heartbeatWaitTimeout = time.Second
+	heartbeatWaitTimeout  = time.Second
+	maxHeartbeatMoveCount = 3
 )
 
 // The patterns of all nodes of a role.
@@ -41,12 +42,12 @@ func CallWithTimeout[Request, Response any](
 // ControlCaller implements control.Caller.
 type ControlCaller struct {
 	client api.ControlClient
-	path   *Path
+	conn   *Conn
 }
 
 // NewControlCaller returns a caller on conn, which should carry no bulk data.
 func NewControlCaller(conn *Conn) *ControlCaller {
-	return &ControlCaller{client: api.NewControlClient(conn), path: conn.options.Path}
+	return &ControlCaller{client: api.NewControlClient(conn), conn: conn}
 }
 
 // Call implements control.Caller.
@@ -55,12 +56,14 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 		return refusal, nil
 	}
 	if request.GetAcquire() != nil || request.GetCommit() != nil || request.GetLookup() != nil {
-		c.path.noteUse()
+		c.conn.options.Path.noteUse()
 	}
 	option := multiplexed{lane: selectLane(request)}
 	switch {
 	case request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil:
 		return CallWithTimeout(c.client.Call, request, timeout, option, longPoll{})
+	case request.GetHeartbeat() != nil:
+		return c.sendHeartbeat(request, timeout, option)
 	case request.GetCommit() != nil:
 		response, err := CallWithTimeout(c.client.Call, acceptOmittedXattrs(request), timeout, option)
 		if err != nil {
@@ -69,6 +72,19 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 		return response, restoreXattrs(request.GetCommit(), response.GetCommit())
 	}
 	return CallWithTimeout(c.client.Call, request, timeout, option)
+}
+
+// sendHeartbeat repeats request, each time with the whole timeout, if a move to another connection has ended it.
+// Its failure would count as an outage, although a hub node answers.
+func (c *ControlCaller) sendHeartbeat(request *api.HubRequest, timeout time.Duration, option multiplexed) (*api.HubResponse, error) {
+	for moveCount := 0; ; moveCount++ {
+		earlierCause := c.conn.getLastError()
+		response, err := CallWithTimeout(c.client.Call, request, timeout, option)
+		cause := c.conn.getLastError()
+		if _, isMove := errors.AsType[moveCause](cause); err == nil || !isMove || errors.Is(cause, earlierCause) || moveCount == maxHeartbeatMoveCount {
+			return response, err
+		}
+	}
 }
 
 // selectLane keeps what decides whether an office is reachable ahead of all else, and a backlog out of the queue of users' calls.

@@ -14,6 +14,18 @@ import (
 // dialErrorLogInterval limits the log of an outage.
 const dialErrorLogInterval = time.Minute
 
+// moveCause is a reason for closing a subchannel which shows that the peer, or an equivalent node, still answers.
+type moveCause string
+
+func (c moveCause) Error() string { return string(c) }
+
+// getLastError returns a new value after each change of the active subchannel that has a cause.
+func (c *Conn) getLastError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastError
+}
+
 type dialResult struct {
 	subchannel *subchannel
 	err        error
@@ -70,9 +82,9 @@ func (m *monitor) check(now time.Duration) time.Duration {
 		if err := m.findFailure(m.active, now); err != nil {
 			m.promoteSpare(err)
 		} else if m.spare != nil && m.isSuspect(now) && m.spare.getReadTime() > m.active.probeTime {
-			m.promoteSpare(errors.New("the node is silent while another answers"))
+			m.promoteSpare(moveCause("the node is silent while another answers"))
 		} else if m.spare != nil && m.active.isDegraded.Load() && !m.spare.isDegraded.Load() {
-			m.promoteSpare(errors.New("the node is being removed or is cut off from the other hub nodes"))
+			m.promoteSpare(moveCause("the node is being removed or is cut off from the other hub nodes"))
 		}
 	}
 	if m.active == nil || m.isSuspect(now) {
@@ -226,7 +238,7 @@ func (m *monitor) acceptDialResult(result dialResult) {
 			m.options.Logger.Warn("cannot connect", "error", result.err)
 		}
 	case m.active == nil || m.isSuspect(now):
-		m.replaceActive(result.subchannel, errors.New("the connection is silent while a new one answers"))
+		m.replaceActive(result.subchannel, moveCause("the connection is silent while a new one answers"))
 		if m.spare != nil && (m.spare.probeTime != 0 || m.spare.address == m.active.address) {
 			m.replaceSpare(nil)
 		}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"sync"
 	"time"
 )
@@ -17,7 +16,7 @@ const (
 	minIdleDropInterval = 5 * time.Minute
 )
 
-var errNodeLost = errors.New("the node is silent, and another hub node has lost it too")
+const errNodeLost = moveCause("the node is silent, and another hub node has lost it too")
 
 // lossNotice is one of a list, because a region's nodes fail together. One without a node only wakes the monitors.
 type lossNotice struct {

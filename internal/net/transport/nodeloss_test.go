@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasefs/api"
 	"leasefs/internal/net/transport"
 )
 
@@ -74,5 +75,29 @@ func TestIdleBulkConnectionSurvivesFalseNoticesAndReturnsAfterATrueOne(t *testin
 		slow.IsCut.Store(false)
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, slow.address, bulkConn.Address())
+	})
+}
+
+func TestHeartbeatFailsOnlyIfNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := newDeployment(t)
+		first, second := d.startHub("first", 100*time.Millisecond), d.startHub("second", 100*time.Millisecond)
+		conn := transport.Dial(transport.DialOptions{
+			Credentials: d.issue(leedsA), Addresses: []string{first.address, second.address}, Peer: transport.AnyHub, IsWideArea: true,
+			KeepSpare: true, Dial: d.network.Dial,
+		})
+		t.Cleanup(conn.Close)
+		time.Sleep(5 * time.Second)
+		caller, heartbeat := transport.NewControlCaller(conn), &api.HubRequest{Body: &api.HubRequest_Heartbeat{Heartbeat: &api.HeartbeatRequest{}}}
+		first.IsCut.Store(true)
+		_, err := caller.Call(heartbeat, 4*time.Second)
+		require.NoError(t, err)
+
+		second.IsCut.Store(true)
+		startTime := time.Now()
+		_, err = caller.Call(heartbeat, 4*time.Second)
+		require.Error(t, err)
+		require.LessOrEqual(t, time.Since(startTime), 4*time.Second)
 	})
 }

@@ -160,8 +160,11 @@ func (l *Link) ObserveLateness(lateness time.Duration) {
 
 // IsSlow reports whether this process has lately run late, or has got a late message.
 func (l *Link) IsSlow() bool {
-	return l.config.Monitor.Now() < l.lateUntil || l.config.Monitor.RunClock().CountLateTicks() > 0
+	return l.HasLateMessages() || l.config.Monitor.RunClock().CountLateTicks() > 0
 }
+
+// HasLateMessages reports whether a message of the partner has lately been late.
+func (l *Link) HasLateMessages() bool { return l.config.Monitor.Now() < l.lateUntil }
 
 // SetPrimarySlow records what IsSlow returned on the primary at its last request.
 func (l *Link) SetPrimarySlow(isSlow bool) { l.isPrimarySlow = isSlow }
