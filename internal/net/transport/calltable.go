@@ -21,8 +21,9 @@ type callTable struct {
 }
 
 type pendingCall struct {
-	payload []byte
-	result  chan error
+	payload            []byte
+	uncompressedLength uint32 // 0 unless payload is compressed
+	result             chan error
 }
 
 // runCall calls send with a new ID, which is not 0, and waits for the response with that ID.
@@ -43,6 +44,11 @@ func (t *callTable) runCall(ctx context.Context, response proto.Message, send fu
 	}
 	if err != nil {
 		return err
+	}
+	if call.uncompressedLength != 0 {
+		if call.payload, err = decompressResponse(call.payload, call.uncompressedLength); err != nil {
+			return status.Errorf(codes.Internal, "decompress a response: %v", err)
+		}
 	}
 	defer bufferpool.Put(call.payload)
 	return unmarshalResponse(call.payload, response)
@@ -90,7 +96,7 @@ func (t *callTable) deliverParts(parts ...*api.CallPart) {
 		case len(call.payload)+len(part.Payload) > MaxMessageBytes:
 			err = status.Errorf(codes.ResourceExhausted, "the response exceeds the limit of %d bytes", MaxMessageBytes)
 		case call.payload == nil:
-			call.payload = part.Payload
+			call.payload, call.uncompressedLength = part.Payload, part.UncompressedLength
 		default:
 			call.payload = append(call.payload, part.Payload...)
 		}

@@ -58,7 +58,7 @@ func (c *ControlCaller) Call(request *api.HubRequest, timeout time.Duration) (*a
 	if request.GetAcquire() != nil || request.GetCommit() != nil || request.GetLookup() != nil {
 		c.conn.options.Path.noteUse()
 	}
-	option := multiplexed{lane: selectLane(request)}
+	option := multiplexed{lane: selectLane(request), acceptsCompression: request.GetWatch() != nil || request.GetFollow() != nil}
 	switch {
 	case request.GetWatch() != nil || request.GetFollow() != nil || request.GetWaitRecalls() != nil:
 		return CallWithTimeout(c.client.Call, request, timeout, option, longPoll{})

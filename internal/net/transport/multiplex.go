@@ -21,7 +21,8 @@ const (
 // multiplexed marks a call that may share a stream. Its handler sees neither its deadline nor its cancellation.
 type multiplexed struct {
 	grpc.EmptyCallOption
-	lane api.CallPart_Lane
+	lane               api.CallPart_Lane
+	acceptsCompression bool
 }
 
 // findMultiplexed returns the multiplexed among options.

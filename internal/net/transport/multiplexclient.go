@@ -19,14 +19,14 @@ type multiplexClient struct {
 func newMultiplexClient() *multiplexClient { return &multiplexClient{queue: newBatchQueue()} }
 
 // invoke withdraws the request when ctx ends, or else lets the server drop the response.
-func (m *multiplexClient) invoke(ctx context.Context, method string, lane api.CallPart_Lane, request, response proto.Message) error {
+func (m *multiplexClient) invoke(ctx context.Context, method string, option multiplexed, request, response proto.Message) error {
 	payload, err := proto.Marshal(request)
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the request of %s: %v", method, err)
 	}
 	var callID uint64
 	err = m.runCall(ctx, response, func(id uint64) error {
-		if callID = id; !m.queue.push(&api.CallPart{Id: id, Method: method, Lane: lane, Payload: payload}) {
+		if callID = id; !m.queue.push(&api.CallPart{Id: id, Method: method, Lane: option.lane, AcceptsCompression: option.acceptsCompression, Payload: payload}) {
 			return status.Errorf(codes.Unavailable, "%d calls are already waiting to be sent", maxCallsPerConnection)
 		}
 		return nil

@@ -76,16 +76,20 @@ func (s multiplexService) Exchange(stream api.Multiplexer_ExchangeServer) error 
 			}
 			tasks.Go(func() {
 				growStack()
-				var payload []byte
+				part := &api.CallPart{Id: request.Id, Lane: request.Lane}
 				response, err := s.server.serveCall(ctx, request.Method, request.Payload, nil)
 				if err == nil {
-					payload, err = s.server.feed.marshalResponse(response)
+					part.Payload, err = s.server.feed.marshalResponse(response)
 				}
-				if !budget.reserve(len(payload)) {
-					payload, err = nil, status.Errorf(codes.Unavailable, "too many bytes of responses are waiting for this link to send one of %d more", len(payload))
+				if request.AcceptsCompression {
+					compressResponse(part)
+				}
+				if length := len(part.Payload); !budget.reserve(length) {
+					part.Payload, err = nil, status.Errorf(codes.Unavailable, "too many bytes of responses are waiting for this link to send one of %d more", length)
 				}
 				failure := status.Convert(err)
-				queue.push(&api.CallPart{Id: request.Id, Lane: request.Lane, Payload: payload, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
+				part.ErrorCode, part.ErrorMessage = uint32(failure.Code()), failure.Message()
+				queue.push(part)
 				if _, isStillAwaited := isAwaited.LoadAndDelete(request.Id); !isStillAwaited {
 					dropResponse(request.Id)
 				}

@@ -141,7 +141,7 @@ func (s *subchannel) invoke(ctx context.Context, method string, request, respons
 		return s.direct.invoke(ctx, method, request, response)
 	}
 	if option, isMultiplexed := findMultiplexed(options); s.exchange != nil && isMultiplexed && proto.Size(request) <= maxPartBytes {
-		return s.multiplexer.invoke(ctx, method, option.lane, request, response)
+		return s.multiplexer.invoke(ctx, method, option, request, response)
 	}
 	return s.client.Invoke(ctx, method, request, response, options...)
 }
