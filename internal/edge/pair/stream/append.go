@@ -1,15 +1,12 @@
 package stream
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"leasefs/api"
 	"leasefs/internal/edge/pair/drafttable"
-	"leasefs/internal/edge/replica"
 )
 
 type confirmation struct {
@@ -116,7 +113,6 @@ func (s *Sender) buildAppend() (request *api.PairAppend, drafts []*drafttable.En
 		s.End(errLogTrimmed)
 		return nil, nil
 	}
-	records = omitReplacedCacheRecords(records)
 	request = &api.PairAppend{
 		PreviousPosition: previousPosition, History: store.State().GetHistory(), SyncedRank: store.Flusher().SyncedRank(), Records: records[:0],
 	}
@@ -136,23 +132,6 @@ func (s *Sender) buildAppend() (request *api.PairAppend, drafts []*drafttable.En
 		request.Records = append(request.Records, record)
 	}
 	return request, drafts
-}
-
-// omitReplacedCacheRecords keeps only the last of the replica.PrefixCache records with one key, such as a cursor of the feed.
-// The standby applies a request atomically. It overwrites records.
-func omitReplacedCacheRecords(records []*api.PairRecord) []*api.PairRecord {
-	isWritten, startIndex := map[string]bool{}, len(records)
-	for _, record := range slices.Backward(records) {
-		if bytes.HasPrefix(record.GetKey(), []byte(replica.PrefixCache)) && len(record.GetEnd()) == 0 {
-			if isWritten[string(record.GetKey())] {
-				continue
-			}
-			isWritten[string(record.GetKey())] = true
-		}
-		startIndex--
-		records[startIndex] = record
-	}
-	return records[startIndex:]
 }
 
 // markCorruptDrafts tells the standby not to expect some bytes. drafts has one element per record with a draft.
