@@ -143,6 +143,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [What saturates beyond ten times the load](load-saturation.md)
 - [The change feed costs offices times commits](feed-fan-out.md)
 - [Every office still gets every change, and an import is paced](feed-subscriptions.md)
+- [A foreign change costs half the bytes, and nearly the same CPU time](feed-cost.md)
 - [A hub with 50 million entries](large-namespace.md)
 - [Adding and removing hub nodes](hub-membership.md)
 - [How a hub node finds out that its disk is old or empty](hub-disk-verification.md)
