@@ -24,8 +24,9 @@ const (
 // delays no smaller or more urgent one.
 type cacheWriter struct {
 	fetcher *Fetcher
-	// A commit must not depend on the downlink, so uploads have memory of their own.
-	downloadMemory, uploadMemory *limiter.Limiter
+	// batchMemory is reserved before a request, and follows the link's rate. chunkMemory is reserved by chunks that have been
+	// transferred. Its size is fixed, because a smaller one would stop their deliveries until the excess is written.
+	batchMemory, chunkMemory *limiter.Limiter
 	// urgentQueue has the writes of awaited transfers, and queue has all others.
 	urgentQueue, queue chan func()
 
@@ -55,7 +56,7 @@ func newCacheWriter(f *Fetcher) *cacheWriter {
 	}
 	w := &cacheWriter{
 		fetcher: f, unwritten: map[uint64]*unwrittenChunk{},
-		downloadMemory: limiter.New(f.config.Tasks, estimatePoolSize), uploadMemory: limiter.New(f.config.Tasks, func() uint64 { return limiter.MinPoolSize }),
+		batchMemory: limiter.New(f.config.Tasks, estimatePoolSize), chunkMemory: limiter.New(f.config.Tasks, func() uint64 { return limiter.MinPoolSize }),
 		urgentQueue: make(chan func(), maxQueueLength), queue: make(chan func(), maxQueueLength),
 	}
 	f.config.Tasks.Go(w.drainQueues)
@@ -92,8 +93,8 @@ func (w *cacheWriter) reserve(memory *limiter.Limiter, byteCount uint64, getPrio
 }
 
 // put blocks like reserve.
-func (w *cacheWriter) put(memory *limiter.Limiter, added *unwrittenChunk, getPriority packstore.PriorityFunc) {
-	reserved := w.reserve(memory, uint64(len(added.data)), getPriority)
+func (w *cacheWriter) put(added *unwrittenChunk, getPriority packstore.PriorityFunc) {
+	reserved := w.reserve(w.chunkMemory, uint64(len(added.data)), getPriority)
 	defer reserved.close()
 	reserved.put(added)
 }

@@ -148,7 +148,7 @@ func (f *Fetcher) markUsed(ref *api.ChunkRef, reader cache.Reader) {
 func (f *Fetcher) PutUploaded(ref *api.ChunkRef, data []byte, sketch chunk.Sketch, getPriority packstore.PriorityFunc) {
 	ref, data = proto.CloneOf(ref), bufferpool.Clone(data)
 	uploaded := &unwrittenChunk{ref: ref, data: data, sketch: sketch, release: func() { bufferpool.Put(data) }, readers: []cache.Reader{cache.Uploader}}
-	f.writer.put(f.writer.uploadMemory, uploaded, getPriority)
+	f.writer.put(uploaded, getPriority)
 }
 
 // PutLocal writes a copy of a verified chunk that is durable at ref.
@@ -167,7 +167,7 @@ func (f *Fetcher) AddChunks(root *api.Content, chunks []*api.EncodedChunk) {
 			continue
 		}
 		if data, err := chunk.Decode(chunks[index], nil); err == nil {
-			f.writer.put(f.writer.downloadMemory, &unwrittenChunk{ref: ref, data: data, sketch: chunk.ComputeSketch(data), release: func() { bufferpool.Put(data) }},
+			f.writer.put(&unwrittenChunk{ref: ref, data: data, sketch: chunk.ComputeSketch(data), release: func() { bufferpool.Put(data) }},
 				func() packstore.Priority { return packstore.Priority{Class: packstore.ClassAwaited} })
 		}
 	}
@@ -311,7 +311,7 @@ func (f *Fetcher) reserveAndRunBatch(downloads []*download) error {
 		for _, next := range downloads {
 			byteCount += EstimateSize(next.ref)
 		}
-		started.reserved = f.writer.reserve(f.writer.downloadMemory, byteCount, started.getPriority)
+		started.reserved = f.writer.reserve(f.writer.batchMemory, byteCount, started.getPriority)
 		defer started.reserved.close()
 	}
 	return f.runBatch(downloads)
@@ -412,7 +412,7 @@ func (f *Fetcher) finish(ended *download, data []byte) {
 		if ended.batch.reserved != nil {
 			ended.batch.reserved.put(arrived)
 		} else {
-			f.writer.put(f.writer.downloadMemory, arrived, ended.batch.getPriority)
+			f.writer.put(arrived, ended.batch.getPriority)
 		}
 	}
 	f.mutex.Lock()
