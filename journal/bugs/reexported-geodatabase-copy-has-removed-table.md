@@ -4,8 +4,10 @@
 
 **How it showed.** A cut-off office removed `x.gdb` and exported it again, and another office edited it. The conflict copy had the new tables, and one that only the removed geodatabase had.
 
-**Cause.** Inferred from the code: the second directory merges into the first, and its branch starts from the hub's members.
+**Cause.** The hub refuses the `rmdir`, so the second directory merges into the first. Its branch then began from the catalog, which has the tables whose deletion the hub had discarded.
 
-**Fix.** None has been tried. The bug is open, and 0.6.0 has it too.
+**Fix.** At that merge the filer lists the directory and begins a branch in which each of its files is absent. If there is one, apart from lock files, the branch is kept as a copy, so an export whose names are all free does not mix with the original either.
 
-**Test.** `reexported_geodatabase_copy_has_removed_table`, which is expected to fail.
+**Not covered.** The files in subdirectories of the removed document directory, and the replay of a failed filer's log. Neither was tried.
+
+**Test.** `reexported_geodatabase_copy_has_removed_table`, and the scenario `reexported_geodatabase`.

@@ -71,6 +71,16 @@ func (b *Branch) MarkKept() {
 	b.storeMembers()
 }
 
+// ClearMembers makes each file absent, except lock files. If there was one, the branch differs from the heads, and is kept as a copy.
+func (b *Branch) ClearMembers() {
+	for name, member := range b.members {
+		if namespace.HasContents(member.GetInode()) && !namespace.HasMutexExtension(name) {
+			b.members[name], b.header.Set.Kept = &api.Entry{Key: member.GetKey()}, true
+		}
+	}
+	b.storeMembers(b.ListNames()...)
+}
+
 func (b *Branch) storeMembers(names ...string) {
 	records := []replica.Record{replica.NewRecord(b.formatKey(""), b.header)}
 	for _, name := range names {

@@ -251,6 +251,11 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	if !hasPassed() {
 		return nil
 	}
+	if head := p.catalog.Get(key).GetInode(); namespace.IsDirectory(head) && namespace.IsDocumentDirectory(key.Name) {
+		if err := p.listings.LoadDirectory(&call.Operation{}, head.GetFileId()); err != nil {
+			return err
+		}
+	}
 	// The directories that follow a removal under this name get later generations. Only the last can have edit sessions.
 	listSessions := func() []*edits.Session {
 		shown := p.tree.GetView(key).Inode
@@ -283,6 +288,9 @@ func (p *Preparer) renewDirectoryID(creation *oplog.Record) error {
 	}
 	p.rewriter.FollowRewrites(rewrites, !isMerged)
 	p.appender.SetLastPosition(p.rewriter.ApplyRewrites(rewrites))
+	if isMerged && namespace.IsDocumentDirectory(key.Name) {
+		p.branches.BeginEmptyBranch(p.catalog.Get(key).GetInode().GetFileId())
+	}
 	p.monitor.Changed().Broadcast()
 	return nil
 }

@@ -121,6 +121,18 @@ func (b *Branches) beginTreeBranches(id namespace.SetID) bool {
 	return true
 }
 
+// BeginEmptyBranch follows the merge of a new document directory into the directory directoryID, which is listed.
+// The office's document has none of the files there, whether another office has made them or the hub has discarded their deletion.
+func (b *Branches) BeginEmptyBranch(directoryID string) {
+	id := namespace.SetID{DirectoryID: directoryID}
+	if b.fileSets.GetBranch(id) == nil {
+		b.BeginBranch(id)
+		if branch := b.fileSets.GetBranch(id); branch != nil {
+			branch.ClearMembers()
+		}
+	}
+}
+
 // branchTreesAcrossLoss precedes the changes of other offices, which the catalog cannot relate to an edit in another directory.
 func (b *Branches) branchTreesAcrossLoss() {
 	for _, id := range b.sets.listEditedDirectories() {
