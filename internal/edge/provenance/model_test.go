@@ -84,7 +84,8 @@ func (s *modelState) describe(index int, content modelContent) Version {
 		return Version{}
 	}
 	isOwn := s.cast[content.author].user == s.cast[index].user
-	return Version{ID: content.id, ContentID: content.id, Size: modelFileSize, IsBlind: content.isBlind, IsOwn: isOwn, IsFromOutage: content.isFromOutage && !isOwn}
+	return Version{ID: content.id, ContentID: content.id, Size: modelFileSize, IsBlind: content.isBlind, IsOwn: isOwn, IsFromOutage: content.isFromOutage && !isOwn,
+		IsReadLocally: index%2 == 0}
 }
 
 // acquireLease also describes a save of the client that has begun at start.

@@ -49,6 +49,7 @@ type Version struct {
 	IsSymlink     bool   // its reads are not recorded, so nothing shows that a client does not know it
 	HeadContentID string // of the name now, for a version that is being read
 	IsFromOutage  bool   // another office committed it while this one was cut off
+	IsReadLocally bool   // its reader is a local process, which unlike an SMB connection continues no earlier client
 }
 
 // LocalFence stands for the lease on a file that exists only in this office. No lease has it.

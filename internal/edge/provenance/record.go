@@ -175,6 +175,12 @@ func (r Record) NoteRead(client ClientID, version Version, firstRead *api.Stamp)
 	switch {
 	case !version.IsFromOutage || !knowsOther(last, version):
 		r.learnVersion(client, version, api.Observation_READ, 0, firstRead)
+	case version.IsReadLocally && client != 0 && !r.HasClient(client): // a process that knows no older version cannot be that editor
+		user := r.GetUser()
+		if r.learnVersion(client, version, api.Observation_READ, 0, firstRead); user.GetOwn() {
+			user = &api.Observation{Client: client}
+		}
+		r.User = user
 	case last.GetOwn(): // the buffer may now hold either version
 		r.User = &api.Observation{Client: client}
 		r.setClient(r.GetUser())

@@ -63,7 +63,7 @@ func getTrackedNode(n *nodes.Node) *trackedNode { return attachment.Get[trackedN
 func (j *Judge) describeOpenVersion(reader *opens.Handle) provenance.Version {
 	read := reader.Node()
 	version := j.observed.DescribeVersion(reader.UID(), read.Inode(), read.File().Size())
-	version.HeadContentID = version.ContentID
+	version.HeadContentID, version.IsReadLocally = version.ContentID, !reader.IsRemote()
 	if read.Link() != nodes.LinkCurrent {
 		version.HeadContentID = j.observed.DescribeHead(reader.UID(), read.Key()).ContentID
 	}
