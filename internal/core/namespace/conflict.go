@@ -32,6 +32,13 @@ func FormatListedName(version *api.Entry, user *api.User, saveTime time.Time, or
 	return formatCopyName(version.GetInode(), user, saveTime, ordinal, fmt.Sprintf(", version %d", version.GetVersionNumber()))
 }
 
+// IsInRepository reports whether sharePath lies beneath the directory of a git repository, which may be a bare one.
+func IsInRepository(sharePath string) bool { return strings.Contains(sharePath, ".git/") }
+
+// FormatRepositoryName returns the spelling of a copy in a git directory. Git takes each file beneath refs for a reference,
+// and fails if its name has a space.
+func FormatRepositoryName(spelling string) string { return strings.ReplaceAll(spelling, " ", "_") }
+
 // DetachJournalName returns the spelling of a copy, changed so that it is the journal of no other copy:
 // "parts (conflict, leeds, alice, 2027-01-08 0914).db_wal".
 func DetachJournalName(spelling string) string {

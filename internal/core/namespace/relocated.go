@@ -26,7 +26,8 @@ func IsRelocatedName(name string) bool {
 	return relocatedNamePattern.MatchString(name) && IsListedName(name)
 }
 
-// IsConflictName reports whether FormatConflictName or FormatConflictStem may have returned name, in any case.
+// IsConflictName reports whether FormatConflictName, FormatConflictStem or FormatRepositoryName may have returned name, in any case.
 func IsConflictName(name string) bool {
-	return strings.Contains(name, " (") && strings.Contains(FoldName(name), " (conflict, ")
+	return strings.Contains(name, " (") && strings.Contains(FoldName(name), " (conflict, ") ||
+		strings.Contains(name, "_(") && strings.Contains(FoldName(name), "_(conflict,_")
 }

@@ -79,10 +79,19 @@ func (w *copyWriter) chooseConflictName(conflict *api.Conflict, original *api.In
 func (w *copyWriter) chooseEligibleConflictName(conflict *api.Conflict, original *api.Inode, isEligible func(namespace.Key) bool) (spelling string) {
 	saveTime := time.Unix(0, cmp.Or(conflict.SaveTime, original.ModifyTime))
 	findOrdinal(w.isResent, func(ordinal int, mustBeResent bool) bool {
-		spelling = w.formatLoneName(namespace.FormatConflictName(original, conflict.User, saveTime, ordinal))
+		spelling = w.adaptName(conflict.Original.DirectoryId, conflict.Applied, w.formatLoneName(namespace.FormatConflictName(original, conflict.User, saveTime, ordinal)))
 		key := w.newKey(conflict.Original.DirectoryId, spelling)
 		return (!mustBeResent || w.isResentCopy(key)) && w.isCopyNameFree(key) && isEligible(key)
 	})
+	return spelling
+}
+
+// adaptName returns the name or stem of a copy in the directory directoryID, given its usual spelling. A hidden copy
+// keeps that, because that of a lock file would otherwise be the lock file of a visible copy.
+func (w *copyWriter) adaptName(directoryID string, isHidden bool, spelling string) string {
+	if !isHidden && slices.ContainsFunc(w.groupMutations, func(m *api.Mutation) bool { return m.IsInRepository && m.Key.DirectoryId == directoryID }) {
+		return namespace.FormatRepositoryName(spelling)
+	}
 	return spelling
 }
 

@@ -39,7 +39,7 @@ func (p *setPlacer) placeSetCopy(set *fileSet, save *mutation, inodes []*api.Ino
 		spellings = append(spellings, inode.Name)
 	}
 	findOrdinal(p.isResent, func(ordinal int, mustBeResent bool) bool {
-		placed.CopyStem = p.stems.FormatConflictStem(spellings, save.User, time.Unix(0, save.SaveTime), ordinal)
+		placed.CopyStem = p.copies.adaptName(set.DirectoryId, save == set.appliedSave, p.stems.FormatConflictStem(spellings, save.User, time.Unix(0, save.SaveTime), ordinal))
 		return (!mustBeResent || p.copies.isResentCopy(placed.getKey(p.View, save.Inode))) && p.Copies().isStemUnused(placed.getKey(p.View, save.Inode)) &&
 			!slices.ContainsFunc(inodes, func(inode *api.Inode) bool { return !p.copies.isCopyNameFree(placed.getKey(p.View, inode)) })
 	})

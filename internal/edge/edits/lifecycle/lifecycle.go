@@ -103,7 +103,7 @@ func (d *Driver) NewRecord(session *edits.Session, user *api.User, inode *api.In
 	mutation := &api.Mutation{
 		Key: session.Key().Encode(), Fence: session.State().Fence, BaseVersionId: d.tree.GetView(session.Key()).VersionID, Inode: inode,
 		EditSessionId: session.ID(), User: user, SaveTime: d.monitor.ReadWallTime(), Companion: session.State().IsCompanion(), EpochPosition: session.EpochPosition(),
-		DirectoryPath: d.edits.GetDirectoryPath(session, inode == nil),
+		DirectoryPath: d.edits.GetDirectoryPath(session, inode == nil), IsInRepository: namespace.IsInRepository(session.Path()),
 	}
 	if !session.State().IsAuxiliary() && !namespace.IsDirectory(inode) {
 		mutation.SharedSet = d.participants.DescribeSet(session.Key())
