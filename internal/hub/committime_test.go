@@ -73,3 +73,35 @@ func TestSnapshotWaitsForTheOtherHalfOfAMove(t *testing.T) {
 		require.Equal(t, 1, fileCount)
 	})
 }
+
+func TestPartsOfAStagedSaveHaveOneCommitTime(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(c *testCluster) {
+		leeds := c.addOffice("leeds")
+		directoryIDs := leeds.makeDirectories()
+		keys := []namespace.Key{namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b"), namespace.NewKey(directoryIDs[2], "c")}
+		first := leeds.acquire(keys[0])
+		setLease := &api.LeaseRef{Key: first.Key, Fence: first.Fence}
+		for index, part := range []*api.HubRequest{
+			leeds.newCommit(leeds.newSave(first)), leeds.newCommit(leeds.newSave(leeds.acquire(keys[1])), leeds.newSave(leeds.acquire(keys[2]))),
+		} {
+			part.FormatVersion, part.GetCommit().Part = api.ControlVersion, &api.SavePart{SaveId: "save", Lease: setLease, Index: uint32(index)}
+			leeds.mustCall(part)
+		}
+		c.interceptForward = func(sender *testNode, request *api.ForwardRequest, isResponse bool) {
+			if request.GetPrepare() != nil && !isResponse {
+				sender.process.Sleep(500 * time.Millisecond)
+			}
+		}
+		defer c.startTask(func() {
+			leeds.mustCall(&api.HubRequest{FormatVersion: api.ControlVersion, Body: &api.HubRequest_DecideSave{DecideSave: &api.DecideSaveRequest{
+				SaveId: "save", Lease: setLease, PartCount: 2, RevocationCursors: make([]uint64, testShardCount),
+			}}})
+		})()
+		c.waitUntil(10*time.Second, "the first part", func() bool { return leeds.lookUp(keys[0]).Inode != nil })
+		commitTime := leeds.lookUp(keys[0]).CommitTime
+		for _, key := range []namespace.Key{keys[2], keys[1]} { // the last shard has not prepared its part yet
+			require.Len(t, leeds.listHistory(&api.HistoryRequest{Key: key.Encode(), AtTime: commitTime}).Versions, 1)
+		}
+	})
+}

@@ -109,18 +109,3 @@ func TestActivityHasADeletionBeforeAColleaguesCreation(t *testing.T) {
 		require.Equal(t, []string{"DELETE 3", "CREATE 1"}, f.listActivity(""))
 	})
 }
-
-func TestPartsOfAStagedSaveHaveOneCommitTime(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(f *testCluster) {
-		alice, lastPath := f.leeds.as(1), ""
-		alice.mkdir("Site.gdb")
-		f.waitUntilConverged()
-		for index := range namespace.MaxDocumentMutations + 10 {
-			lastPath = fmt.Sprint("Site.gdb/t", index)
-			alice.write(lastPath, "new")
-		}
-		f.waitUntilConverged()
-		require.Equal(t, f.listVersions(alice.getKey("Site.gdb/t0"))[0].CommitTime, f.listVersions(alice.getKey(lastPath))[0].CommitTime)
-	})
-}

@@ -89,7 +89,7 @@ func (s *commitService) commitGroup(c *call, request *api.CommitRequest) (*api.C
 	selectPart := func(shard uint32) *api.CommitRequest {
 		part := &api.CommitRequest{
 			OperationId: request.OperationId, Salvaged: request.Salvaged, FileSets: request.FileSets, CopyLimits: request.CopyLimits,
-			IsStaged: request.IsStaged, MustTakeEffect: request.MustTakeEffect,
+			IsStaged: request.IsStaged, MustTakeEffect: request.MustTakeEffect, CommitTime: request.CommitTime,
 		}
 		for _, mutation := range request.Mutations {
 			if c.selectShard(mutation.Key.DirectoryId) == shard {

@@ -133,21 +133,23 @@ func (t *transactionTable) awaitDirectoryTransactions(c *call, directoryIDs []st
 	})
 }
 
-// awaitPreparedChanges waits for the transactions that lock names in a directory now. Their commit times may have passed.
+// awaitPreparedChanges waits for the transactions that lock names in a directory now, and for its decided saves. Their commit times may have passed.
 func (t *transactionTable) awaitPreparedChanges(c *call, directoryID string) *api.HubError {
 	var awaitedIDs []string
+	hasMark := false
 	if err := c.readConfirmed(func(view state.View) {
+		hasMark = view.Saves().HasMark(directoryID)
 		for _, prepared := range view.Transactions().ListPrepared() {
 			if slices.ContainsFunc(prepared.LockedKeys, func(key *api.Key) bool { return key.DirectoryId == directoryID }) {
 				awaitedIDs = append(awaitedIDs, prepared.Part.TransactionId)
 			}
 		}
-	}); err != nil || awaitedIDs == nil {
+	}); err != nil || awaitedIDs == nil && !hasMark {
 		return err
 	}
 	return t.retryWhileBlocked(c, func() (isBlocked bool, err *api.HubError) {
 		err = c.readState(func(view state.View) {
-			isBlocked = slices.ContainsFunc(view.Transactions().ListPrepared(), func(prepared *api.PreparedRecord) bool {
+			isBlocked = view.Saves().HasMark(directoryID) || slices.ContainsFunc(view.Transactions().ListPrepared(), func(prepared *api.PreparedRecord) bool {
 				return slices.Contains(awaitedIDs, prepared.Part.TransactionId)
 			})
 		})

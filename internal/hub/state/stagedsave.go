@@ -44,7 +44,8 @@ func (v SaveView) HasVersion6Log() bool { return v.getShard().HasNtfsFolding }
 
 func isDecided(save *api.StagedSave) bool { return save.GetRequester() != nil }
 
-func (v SaveView) hasMark(directoryID string) (isFound bool) {
+// HasMark reports whether a decided save is changing a directory.
+func (v SaveView) HasMark(directoryID string) (isFound bool) {
 	v.scanKeys(joinParts(prefixName, directoryID)+namespace.SaveMarkPrefix, func(string) bool {
 		isFound = true
 		return false
@@ -68,7 +69,7 @@ func (t *saveTable) isLeaseNeeded(key namespace.Key) bool {
 	if isHeld && !t.IsExpired(held.Holder) {
 		return false
 	}
-	return isDecided(t.Saves().GetSave(key)) || isHeld && t.Saves().hasMark(key.DirectoryID)
+	return isDecided(t.Saves().GetSave(key)) || isHeld && t.Saves().HasMark(key.DirectoryID)
 }
 
 func (t *saveTable) checkLease(ref *api.LeaseRef) *api.HubError {
