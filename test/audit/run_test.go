@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,9 +46,22 @@ func TestShortAuditLosesNothing(t *testing.T) {
 		return v
 	}
 	for _, name := range lossRules {
-		require.Empty(t, applyRule(name, events).findings, name)
+		findings := applyRule(name, events).findings
+		require.Empty(t, findings, "%s\n%s", name, formatRelatedEvents(events, strings.Join(findings, "")))
 	}
 	_ = writeReport(io.Discard, newChecker(slices.Clone(events), 10*time.Second)) // No rule may panic.
 	withoutDocuments := slices.DeleteFunc(events, func(e event) bool { return e.Kind == kindEntry && isDocument(e.Path) })
 	require.NotEmpty(t, applyRule("P1-durable", withoutDocuments).findings, "the checker misses a planted loss")
+}
+
+// formatRelatedEvents returns the faults, and the events with a path, a session or a content that findings names.
+func formatRelatedEvents(events []event, findings string) string {
+	var lines []string
+	for _, e := range events {
+		isNamed := slices.ContainsFunc([]string{e.Path, e.Session, e.Content}, func(field string) bool { return field != "" && strings.Contains(findings, field) })
+		if isNamed && e.Kind != kindRead || e.Kind == kindFault {
+			lines = append(lines, e.String())
+		}
+	}
+	return strings.Join(lines, "\n")
 }

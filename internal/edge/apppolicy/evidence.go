@@ -29,6 +29,7 @@ type Evidence struct {
 	placementTime     time.Duration       // of the last record that was no removal
 	closeTime         time.Duration       // of the last write handle
 	isReopened        bool                // since saveTime
+	hasFailedRename   bool                // a rename to the document's name has failed since saveTime
 	// closesBeforeSaving is set if the application begins each save with the calls that also end an edit.
 	closesBeforeSaving bool
 	// isClosedForRename is set if the last save was a rename by a client that had the document open when it began that save.
@@ -51,6 +52,16 @@ func (e *Evidence) SetEditor(editor filesystem.ClientID) { e.editor = editor }
 
 // SaveTime returns the time of the last record, or 0 if this primary term has none.
 func (e *Evidence) SaveTime() time.Duration { return e.saveTime }
+
+// IsInterrupted reports whether a failover, or a failed rename to the document's name, has followed the last record.
+func (e *Evidence) IsInterrupted() bool { return e.saveTime == 0 || e.hasFailedRename }
+
+// NoteFailedRename follows a rename to destination that has returned an error.
+func (p *Policy) NoteFailedRename(destination namespace.Key) {
+	if edited := p.edits.GetSession(destination); edited != nil {
+		GetEvidence(edited).hasFailedRename = true
+	}
+}
 
 // SetRemovalAwaited says whether the next holder of a mutex waits for the removal of the document.
 func (e *Evidence) SetRemovalAwaited(isRemovalAwaited bool) { e.isRemovalAwaited = isRemovalAwaited }
@@ -77,7 +88,7 @@ func (e *Evidence) NoteClose(closeTime time.Duration) { e.closeTime = max(e.clos
 func (p *Policy) NoteSave(edited *edits.Session, inode *api.Inode) {
 	evidence := GetEvidence(edited)
 	p.hints.NoteWrite(edited.Key(), p.monitor.Now())
-	if evidence.saveTime, evidence.isReopened = p.monitor.Now(), false; inode != nil {
+	if evidence.saveTime, evidence.isReopened, evidence.hasFailedRename = p.monitor.Now(), false, false; inode != nil {
 		evidence.placementTime = evidence.saveTime
 	}
 	evidence.isClosedForRename = evidence.isClosedForRename && nodes.GetContentID(inode) == nodes.GetContentID(p.tree.GetView(edited.Key()).Inode)

@@ -2,7 +2,7 @@ package provenance
 
 import "leasefs/api"
 
-// NoteInterruptedRemoval records that client creates a file where a save that a failover has stopped had removed head.
+// NoteInterruptedRemoval records that client creates a file where an interrupted save had removed head.
 // Its user has found the document missing, so the new file need not derive from it.
 func (r Record) NoteInterruptedRemoval(client ClientID, head Version) {
 	if r.EndProof(client); head.Size > 0 {

@@ -42,11 +42,11 @@ func (j *Judge) RecordUnderFormerPaths(op *call.Operation, name *call.Name) {
 	}
 }
 
-// KeepInterruptedDocument precedes the creation of a file, and makes it keep a document that was removed from name just before a failover.
+// KeepInterruptedDocument precedes the creation of a file, and makes it keep a document that was removed from name just before a failover or a failed rename.
 // Its creator may be finishing that save, or may have started a new document.
 func (j *Judge) KeepInterruptedDocument(op *call.Operation, name *call.Name) {
 	stopped := j.edits.GetSession(name.Key)
-	if stopped != nil && apppolicy.GetEvidence(stopped).SaveTime() == 0 && !stopped.State().IsAuxiliary() && j.edits.IsDocumentMissing(stopped) &&
+	if stopped != nil && apppolicy.GetEvidence(stopped).IsInterrupted() && !stopped.State().IsAuxiliary() && j.edits.IsDocumentMissing(stopped) &&
 		!j.sets.IsDependentMember(name.Key) &&
 		(j.edits.IsMidSave(stopped) || stopped.State().IsOpenBy(op.UID)) && j.edits.FindLastDocument(stopped).Inode.GetKind() == api.Kind_KIND_FILE {
 		document := j.edits.FindLastDocument(stopped)

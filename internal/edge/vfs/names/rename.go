@@ -71,7 +71,7 @@ func NewRenamer(
 func (r *Renamer) Rename(
 	caller filesystem.Caller, parent filesystem.NodeID, spelling string, newParent filesystem.NodeID, newSpelling string, noReplace bool,
 ) error {
-	return r.runner.RunChange(caller, func(op *call.Operation) error {
+	return r.runner.RunChange(caller, func(op *call.Operation) (err error) {
 		if parent != newParent {
 			r.nameLocks.BeginRenameBetweenDirectories()
 			defer r.nameLocks.EndRenameBetweenDirectories()
@@ -101,6 +101,11 @@ func (r *Renamer) Rename(
 			}
 			destination.Intent, destination.Source = call.IntentPlaceFile, source.Key
 			r.policy.NoteRenameAttempt(op.UID, source.Key, destination.Key)
+			defer func() {
+				if err != nil {
+					r.policy.NoteFailedRename(destination.Key)
+				}
+			}()
 		}
 		if err := r.locker.LockForChange(op, source, destination); err != nil {
 			return err
