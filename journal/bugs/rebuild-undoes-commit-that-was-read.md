@@ -10,4 +10,4 @@
 
 **Cost.** Other offices see a save up to two PUTs later, and a new name's commit can wait as long for its announcement. A lease move is no slower.
 
-**Tests.** `durability/rebuild_undoes_commit_that_was_read`, and those in `internal/hub/withheld_test.go`. Three scenarios of the shard and `TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated` read an unarchived commit, and now require the previous version there.
+**Tests.** `durability/rebuild_undoes_commit_that_was_read`, `TestOfficesWorkBesideACommitThatTheArchiveLacks`, and those in `internal/hub/withheld_test.go`. Three scenarios of the shard and `TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated` read an unarchived commit, and now require the previous version there.

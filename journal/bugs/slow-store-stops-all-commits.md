@@ -18,8 +18,10 @@ The repetition waited for the shard's present state, and timed out again. Once a
 
 Storing the sequence with each outcome, as the finder proposed, would have changed a record for the sake of the repetition alone, and left a commit at two PUTs and a move at six.
 
+With a filer on simulated time and busy shards, a move takes 8 s at 3 s a request, and 22 s at 6 s.
+
 **Cost.** A silent store is noticed after 20 s instead of 5 s. On a slow store a shard has up to eight PUTs in progress, which repeat each other's keys.
 While a shard [must write a whole snapshot](../large-namespace.md), its commits wait for that and are no longer refused.
 A move still needs one PUT within its longest deadline of 15 s.
 
-**Tests.** `load/slow_store_stops_all_commits`, `TestCommitsFinishAtThePaceOfASlowStore` (3, 6 and 17 s), `TestDirectoryMoveFinishesAtThePaceOfASlowStore`, `TestSilentStoreFailsAfterTwentySeconds`.
+**Tests.** `load/slow_store_stops_all_commits`, `TestCommitsFinishAtThePaceOfASlowStore` (3, 6 and 17 s), `TestDirectoryMoveFinishesAtThePaceOfASlowStore`, `TestSilentStoreFailsAfterTwentySeconds`, `TestHandOffAndDirectoryMoveFinishOnASlowStore`.
