@@ -67,7 +67,7 @@ func startHub(p *process, hubConfig *config.Hub, trustDisk bool) error {
 		Store:             objects,
 		GetOffice:         func(ctx context.Context) string { return transport.GetPeer(ctx).Office },
 		Logger:            p.logger,
-		MeasureQueueDelay: peers.measureQueueDelay,
+		MeasureQueueDelay: server.MeasureQueueDelay,
 	})
 	hubNode, err := hub.NewNode(hub.Config{
 		Node:          hubConfig.Name,

@@ -90,22 +90,6 @@ func (l *hubLinks) getForwardingConns() map[string]grpc.ClientConnInterface {
 	return conns
 }
 
-// measureQueueDelay returns the least delay to any other node, because this node's own queue is part of all. It is 0 without one.
-func (l *hubLinks) measureQueueDelay() time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var delays []time.Duration
-	for _, link := range l.links {
-		if delay, isKnown := link.raft.MeasureQueueDelay(); isKnown {
-			delays = append(delays, delay)
-		}
-	}
-	if delays == nil {
-		return 0
-	}
-	return slices.Min(delays)
-}
-
 func (l *hubLinks) listUnreachable() []string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -21,7 +21,8 @@ type datagramStream struct {
 	stream   api.Blob_ReadChunksServer
 	requests *receiver[api.ReadChunksRequest]
 	sender   *datagram.Sender
-	egress   *egressLimiter
+	// acquireBytes is that of the egressLimiter.
+	acquireBytes func(maxBytes int) (int, error)
 
 	reportTimer <-chan time.Time // nil while all sent shards are reported
 	repairCount int
@@ -47,8 +48,14 @@ func (d *datagramStream) run(request *api.ReadChunksRequest) (err error) {
 
 func (d *datagramStream) sendGranted(request *api.ReadChunksRequest) (err error) {
 	end := min(d.sender.GetShardCount(), int(request.GrantedBytes/datagram.ShardBytes))
-	err = d.egress.wait(d.stream.Context(), (end-d.sender.SentCount)*datagram.ShardBytes)
-	for d.sender.SentCount < end && err == nil {
+	for acquiredBytes := 0; d.sender.SentCount < end && err == nil; acquiredBytes -= datagram.ShardBytes {
+		if acquiredBytes <= 0 {
+			byteCount, err := d.acquireBytes((end-d.sender.SentCount)*datagram.ShardBytes - acquiredBytes)
+			if err != nil {
+				return err
+			}
+			acquiredBytes += byteCount
+		}
 		if err := d.sender.SendNext(d.stream.Context(), request.DatagramRate); err != nil {
 			return err
 		}

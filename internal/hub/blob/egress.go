@@ -3,95 +3,198 @@ package blob
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
-	egressUpdateInterval = 25 * time.Millisecond
-	// maxEgressDelay is above that of a delayed TCP acknowledgement, and below the lateness that Raft's peers notice.
-	maxEgressDelay       = 60 * time.Millisecond
-	egressDecreaseFactor = 0.8
-	egressGrowthFactor   = 1.005 // for each update
-	egressFeedbackTime   = 700 * time.Millisecond
-	// Growth accelerates after steadyGrowthTime, which undoes two decreases, because the delay then had another cause.
-	steadyGrowthTime = 2 * time.Second
-	// The sent rate is averaged over egressAveragingTime, and the usual rate over usualRateTime.
-	egressAveragingTime = 300 * time.Millisecond
-	usualRateTime       = 10 * time.Second
-	// minUsualShare of the highest usual rate is sent whatever the delay, whose cause may lie elsewhere.
-	minUsualShare = 0.4
-	minEgressRate = 1 << 20
-	// The limit and the highest rate are forgotten egressLimitTerm after the last decrease.
-	egressLimitTerm = 10 * time.Second
+	egressUpdateInterval = 10 * time.Millisecond
+	// Downloads pause when the delay exceeds pauseDelay, until it is below resumeDelay. pauseDelay is above that of a delayed
+	// TCP acknowledgement, and below the lateness that Raft's peers notice.
+	pauseDelay, resumeDelay = 60 * time.Millisecond, 30 * time.Millisecond
+	// A delay that outlasts maxPauseTime has another cause than downloads.
+	maxPauseTime = 2 * time.Second
+
+	// A rate above initialEgressRate that is not used halves in unusedRateHalfLife. Rates are in bytes per second.
+	initialEgressRate, minEgressRate = 4 << 20, 128 << 10
+	unusedRateHalfLife               = 30 * time.Second
+	// After a pause the rate is capacityShare of the link's. It grows while streams wait for it, in doublings per second from
+	// minEgressGrowth to maxEgressGrowth. The growth itself doubles in growthDoublingTime.
+	capacityShare                    = 0.9
+	minEgressGrowth, maxEgressGrowth = 0.07, 10
+	growthDoublingTime               = 800 * time.Millisecond
+	egressAveragingTime              = time.Second
+
+	// A grant covers egressUpdateInterval at the present rate, and at least minEgressGrantBytes.
+	minEgressGrantBytes = 4 << 10
+	// The waiter that has waited longest receives one of every oldestShareDivisor grants, whatever its class.
+	oldestShareDivisor = 16
 )
 
-// egressLimiter keeps the queue of a saturated network interface in this process, where only downloads wait. In the network
-// it would also delay Raft and heartbeats, and the node would count as failed. Each filer probes the path to one node, so
-// the filers do not see that queue. See journal/hub-knee.md.
+// egressLimiter keeps the queue of a saturated network interface in this process, where only downloads wait, and the awaited
+// ones go first. In the network it would also delay Raft and heartbeats, and the node would count as failed. Each filer probes
+// the path to one node, so the filers do not see that queue. See journal/hub-egress.md.
 type egressLimiter struct {
-	measureDelay func() time.Duration
-	tokens       *rate.Limiter
+	measureDelay func() (delay time.Duration, isKnown bool)
 
-	mutex                         sync.Mutex // guards the fields below
-	updateTime, decreaseTime      time.Time
-	lastDelay, decreaseDelay      time.Duration
-	sentBytes                     int // since updateTime
-	sentRate, usualRate, peakRate float64
+	mutex      sync.Mutex      // guards the fields below
+	waiters    []*egressWaiter // in order of arrival
+	timer      *time.Timer
+	grantCount int
+	tokenBytes float64 // negative after a grant that exceeded them
+	tokenTime  time.Time
+	control    egressControl
 }
 
-// newEgressLimiter returns nil, which never waits, if measureDelay is nil.
-func newEgressLimiter(measureDelay func() time.Duration) *egressLimiter {
+type egressWaiter struct {
+	*caller
+	maxBytes int
+	grant    chan int
+}
+
+func newEgressLimiter(measureDelay func() (time.Duration, bool)) *egressLimiter {
 	if measureDelay == nil {
-		return nil
+		measureDelay = func() (time.Duration, bool) { return 0, false }
 	}
-	return &egressLimiter{measureDelay: measureDelay, tokens: rate.NewLimiter(rate.Inf, frameBytes), updateTime: time.Now()}
+	l := &egressLimiter{measureDelay: measureDelay, control: egressControl{rate: initialEgressRate, history: []egressSample{{}}}}
+	l.timer = time.AfterFunc(math.MaxInt64, func() { l.update(func() {}) })
+	l.timer.Stop()
+	return l
 }
 
-// wait precedes the sending of byteCount bytes.
-func (l *egressLimiter) wait(ctx context.Context, byteCount int) error {
-	for ; l != nil && byteCount > 0; byteCount -= frameBytes {
-		if err := l.tokens.WaitN(ctx, min(byteCount, frameBytes)); err != nil {
-			return err
+// acquireBytes returns how many of maxBytes origin may send now, which is 0 only if maxBytes is. While it waits, it calls
+// sendHeartbeat as runWithHeartbeat does.
+func (l *egressLimiter) acquireBytes(ctx context.Context, origin *caller, maxBytes int, sendHeartbeat func() error) (byteCount int, err error) {
+	if maxBytes == 0 {
+		return 0, nil
+	}
+	waiter := &egressWaiter{caller: origin, maxBytes: maxBytes, grant: make(chan int, 1)}
+	l.update(func() { l.waiters = append(l.waiters, waiter) })
+	for interval := firstHeartbeatDelay; err == nil; interval = heartbeatInterval {
+		select {
+		case byteCount = <-waiter.grant:
+			return byteCount, nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(interval):
+			err = sendHeartbeat()
 		}
-		l.recordBytes(min(byteCount, frameBytes))
 	}
-	return nil
+	l.update(func() {
+		l.waiters = slices.DeleteFunc(l.waiters, func(other *egressWaiter) bool { return other == waiter })
+	})
+	return 0, err
 }
 
-func (l *egressLimiter) recordBytes(byteCount int) {
+// update applies change under the mutex, then makes the grants that are due.
+func (l *egressLimiter) update(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sentBytes += byteCount
-	now := time.Now()
-	elapsed := now.Sub(l.updateTime)
-	if elapsed < egressUpdateInterval {
-		return
+	now, control := time.Now(), &l.control
+	elapsed := now.Sub(l.tokenTime)
+	if len(l.waiters) > 0 && l.tokenBytes < 0 && !control.isPaused() {
+		control.recordWait(min(elapsed, time.Duration(-l.tokenBytes/control.rate*float64(time.Second))), now)
 	}
-	sample := float64(l.sentBytes) / elapsed.Seconds()
-	l.sentRate += (sample - l.sentRate) * min(1, elapsed.Seconds()/egressAveragingTime.Seconds())
-	l.usualRate += (sample - l.usualRate) * min(1, elapsed.Seconds()/usualRateTime.Seconds())
-	l.updateTime, l.sentBytes, l.peakRate = now, 0, max(l.peakRate, l.usualRate)
-	limit, sinceDecrease := float64(l.tokens.Limit()), now.Sub(l.decreaseTime)
-	delay := l.measureDelay()
-	switch {
-	case delay > maxEgressDelay:
-		// A decrease shows only when the queue before it has drained, and TCP's average falls later still.
-		if delay > l.lastDelay && (sinceDecrease > egressFeedbackTime || delay > 2*l.decreaseDelay) {
-			if limit == float64(rate.Inf) {
-				limit = l.sentRate
-			}
-			limit = max(egressDecreaseFactor*min(limit, max(l.sentRate, egressDecreaseFactor*limit)), minUsualShare*l.peakRate, minEgressRate)
-			l.decreaseTime, l.decreaseDelay = now, delay
+	if now.Sub(control.getUpdateTime()) >= egressUpdateInterval {
+		delay, isKnown := l.measureDelay()
+		control.update(delay, isKnown, now)
+	}
+	grantBytes := max(minEgressGrantBytes, int(control.rate*egressUpdateInterval.Seconds()))
+	l.tokenBytes, l.tokenTime = min(float64(2*grantBytes), l.tokenBytes+control.rate*elapsed.Seconds()), now
+	change()
+	for len(l.waiters) > 0 && !control.isPaused() && l.tokenBytes > 0 {
+		waiter := l.removeNextWaiterLocked()
+		byteCount := waiter.maxBytes
+		if control.isDelayKnown {
+			byteCount = min(byteCount, grantBytes)
+			l.tokenBytes -= float64(byteCount)
 		}
-	case sinceDecrease > egressLimitTerm:
-		limit, l.peakRate = float64(rate.Inf), l.usualRate
-	case l.sentRate > egressDecreaseFactor*limit:
-		acceleration := math.Pow(max(1, sinceDecrease.Seconds()/steadyGrowthTime.Seconds()), 3)
-		limit *= 1 + acceleration*(egressGrowthFactor-1)*min(elapsed, egressAveragingTime).Seconds()/egressUpdateInterval.Seconds()
+		control.sentBytes += int64(byteCount)
+		waiter.grant <- byteCount
 	}
-	l.lastDelay = delay
-	l.tokens.SetLimit(rate.Limit(limit))
+	// A pause must see the end of the queue even if no stream waits.
+	if control.isPaused() {
+		l.timer.Reset(egressUpdateInterval - now.Sub(control.getUpdateTime()))
+	} else if len(l.waiters) > 0 {
+		l.timer.Reset(max(time.Millisecond, time.Duration(-l.tokenBytes/control.rate*float64(time.Second))))
+	}
+}
+
+// removeNextWaiterLocked prefers awaited streams, and then the oldest, so that they finish one after another.
+func (l *egressLimiter) removeNextWaiterLocked() *egressWaiter {
+	bestIndex := 0
+	if l.grantCount++; l.grantCount%oldestShareDivisor != 0 {
+		for index, waiter := range l.waiters {
+			best := l.waiters[bestIndex]
+			if isBackground, isBestBackground := waiter.isBackground.Load(), best.isBackground.Load(); isBestBackground && !isBackground ||
+				isBackground == isBestBackground && waiter.startTime.Before(best.startTime) {
+				bestIndex = index
+			}
+		}
+	}
+	best := l.waiters[bestIndex]
+	l.waiters = slices.Delete(l.waiters, bestIndex, bestIndex+1)
+	return best
+}
+
+// egressControl chooses the rate and the pauses. A pause empties the network's queue, and its length measures the link. It reads no clock.
+type egressControl struct {
+	rate         float64
+	sentBytes    int64          // cumulative
+	history      []egressSample // of the updates within egressAveragingTime, and one before
+	isDelayKnown bool
+	foreignDelay time.Duration // the part of the delay that a pause has not removed
+
+	waitTime, decreaseTime time.Time // the last wait for the rate, and its last decrease
+	pauseTime              time.Time // zero without a pause
+	queuedBytes            int64     // in the network at pauseTime; 0 if the streams had sent below the rate
+}
+
+type egressSample struct {
+	time      time.Time
+	sentBytes int64
+}
+
+func (c *egressControl) isPaused() bool { return !c.pauseTime.IsZero() }
+
+func (c *egressControl) getUpdateTime() time.Time { return c.history[len(c.history)-1].time }
+
+// recordWait raises the rate, for which streams have waited for duration.
+func (c *egressControl) recordWait(duration time.Duration, now time.Time) {
+	growth := min(maxEgressGrowth, minEgressGrowth*math.Exp2(now.Sub(c.decreaseTime).Seconds()/growthDoublingTime.Seconds()))
+	c.rate, c.waitTime = c.rate*math.Exp2(growth*duration.Seconds()), now
+}
+
+func (c *egressControl) update(delay time.Duration, isKnown bool, now time.Time) {
+	if c.rate > initialEgressRate {
+		c.rate = max(initialEgressRate, c.rate*math.Exp2(-now.Sub(c.getUpdateTime()).Seconds()/unusedRateHalfLife.Seconds()))
+	}
+	for c.history = append(c.history, egressSample{now, c.sentBytes}); now.Sub(c.history[1].time) >= egressAveragingTime; {
+		c.history = c.history[1:]
+	}
+	c.isDelayKnown, c.foreignDelay = isKnown, min(c.foreignDelay, delay)
+	switch queueDelay, pauseLength := delay-c.foreignDelay, now.Sub(c.pauseTime); {
+	case !c.isPaused():
+		if queueDelay > pauseDelay {
+			if c.pauseTime, c.queuedBytes = now, 0; now.Sub(c.waitTime) < queueDelay {
+				c.queuedBytes = c.countBytesSince(now.Add(-queueDelay))
+			}
+		}
+	case pauseLength >= maxPauseTime:
+		c.pauseTime, c.foreignDelay = time.Time{}, delay
+	case queueDelay < resumeDelay:
+		if c.pauseTime = (time.Time{}); c.queuedBytes > 0 {
+			// The queue is empty, so the link has carried at least the average.
+			averageRate := float64(c.sentBytes-c.history[0].sentBytes) / now.Sub(c.history[0].time).Seconds()
+			capacity := max(float64(c.queuedBytes)/pauseLength.Seconds(), averageRate)
+			c.rate, c.decreaseTime = max(minEgressRate, capacityShare*min(c.rate, capacity)), now
+		}
+	}
+}
+
+// countBytesSince counts from the last update at or before startTime, or else from the oldest.
+func (c *egressControl) countBytesSince(startTime time.Time) int64 {
+	index := slices.IndexFunc(c.history, func(sample egressSample) bool { return sample.time.After(startTime) })
+	return c.sentBytes - c.history[max(0, index-1)].sentBytes
 }

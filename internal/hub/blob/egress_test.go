@@ -1,6 +1,10 @@
 package blob
 
 import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,55 +12,143 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// sendForAMinute offers twice linkRate to a link with a queue. It returns the rate, and the longest delay after the first seconds.
-func sendForAMinute(t *testing.T, linkRate float64, foreignDelay time.Duration) (sentRate float64, maxDelay time.Duration) {
-	startTime, idleTime := time.Now(), time.Now()
-	limiter := newEgressLimiter(func() time.Duration {
-		if time.Since(startTime) > 30*time.Second {
-			return max(time.Until(idleTime), foreignDelay+time.Since(startTime)/1000)
-		}
-		return time.Until(idleTime)
+// modelNetwork is a link with an unbounded queue. It measures the delay as transport.Server does.
+type modelNetwork struct {
+	*egressLimiter
+
+	mutex        sync.Mutex
+	rate         float64
+	foreignDelay time.Duration
+	idleTime     time.Time
+	maxQueue     time.Duration
+	probes       []modelProbe // unacknowledged
+}
+
+type modelProbe struct{ sendTime, acknowledgementTime time.Time }
+
+func newModelNetwork(rate float64) *modelNetwork {
+	n := &modelNetwork{rate: rate}
+	n.egressLimiter = newEgressLimiter(func() (delay time.Duration, isKnown bool) {
+		n.change(func() {
+			n.probes = slices.DeleteFunc(n.probes, func(probe modelProbe) bool { return time.Since(probe.acknowledgementTime) >= 0 })
+			n.probes = append(n.probes, modelProbe{time.Now(), time.Now().Add(max(0, time.Until(n.idleTime)) + n.foreignDelay)})
+			delay = time.Since(n.probes[0].sendTime)
+		})
+		return delay, true
 	})
-	frameTime, sentBytes := time.Duration(frameBytes/linkRate*float64(time.Second)), 0
-	for ; time.Since(startTime) < time.Minute; sentBytes += frameBytes {
-		frameStartTime := time.Now()
-		require.NoError(t, limiter.wait(t.Context(), frameBytes))
-		idleTime = time.Now().Add(max(0, time.Until(idleTime)) + frameTime)
-		if time.Since(startTime) > 5*time.Second {
-			maxDelay = max(maxDelay, time.Until(idleTime))
-		}
-		time.Sleep(frameTime/2 - time.Since(frameStartTime))
+	return n
+}
+
+func (n *modelNetwork) change(apply func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	apply()
+}
+
+// send returns when totalBytes are in the queue, or ctx has ended.
+func (n *modelNetwork) send(ctx context.Context, isBackground bool, totalBytes int, sentBytes *atomic.Int64) {
+	origin := &caller{startTime: time.Now()}
+	origin.isBackground.Store(isBackground)
+	for totalBytes > 0 && ctx.Err() == nil {
+		byteCount, _ := n.acquireBytes(ctx, origin, totalBytes, func() error { return nil })
+		n.change(func() {
+			queue := max(0, time.Until(n.idleTime)) + time.Duration(float64(byteCount)/n.rate*float64(time.Second))
+			n.idleTime, n.maxQueue = time.Now().Add(queue), max(n.maxQueue, queue)
+		})
+		totalBytes -= byteCount
+		sentBytes.Add(int64(byteCount))
 	}
-	return float64(sentBytes) / time.Minute.Seconds(), maxDelay
+}
+
+// measureRate runs 20 endless streams for duration.
+func (n *modelNetwork) measureRate(t *testing.T, isBackground bool, duration time.Duration) float64 {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	var streams sync.WaitGroup
+	var sentBytes atomic.Int64
+	for range 20 {
+		streams.Go(func() { n.send(ctx, isBackground, 1<<50, &sentBytes) })
+	}
+	streams.Wait()
+	return float64(sentBytes.Load()) / duration.Seconds()
 }
 
 func TestEgressFillsTheLinkWithoutALongQueue(t *testing.T) {
-	for _, linkRate := range []float64{2e6, 20e6} {
+	for _, linkRate := range []float64{500e3, 2e6, 20e6, 1e9} {
 		synctest.Test(t, func(t *testing.T) {
-			sentRate, maxDelay := sendForAMinute(t, linkRate, 0)
-			require.Greater(t, sentRate, 0.85*linkRate)
-			require.Less(t, maxDelay, 3*maxEgressDelay)
+			n := newModelNetwork(linkRate)
+			n.measureRate(t, false, 5*time.Second)
+			require.Less(t, n.maxQueue, max(350*time.Millisecond, time.Duration(700e3/linkRate*float64(time.Second))), "at the start, rate %g", linkRate)
+			n.maxQueue = 0
+			require.Greater(t, n.measureRate(t, false, time.Minute), 0.93*linkRate)
+			require.Less(t, n.maxQueue, 3*pauseDelay, "rate %g", linkRate)
 		})
 	}
+}
+
+func TestEgressFollowsAChangeOfTheLinkRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newModelNetwork(0)
+		for _, linkRate := range []float64{20e6, 1e6, 100e6} {
+			n.change(func() { n.rate = linkRate })
+			n.measureRate(t, false, 10*time.Second)
+			n.maxQueue = 0
+			require.InEpsilon(t, linkRate, n.measureRate(t, false, 10*time.Second), 0.1)
+			require.Less(t, n.maxQueue, 3*pauseDelay, "rate %g", linkRate)
+		}
+	})
+}
+
+func TestBackgroundDownloadsGetWhatAwaitedOnesLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, fileBytes = 10e6, 2e6
+		n := newModelNetwork(linkRate)
+		n.measureRate(t, true, 5*time.Second)
+		backgroundRate := make(chan float64)
+		go func() { backgroundRate <- n.measureRate(t, true, 20*time.Second) }()
+		for range 20 {
+			startTime := time.Now()
+			n.send(t.Context(), false, fileBytes, new(atomic.Int64))
+			require.Less(t, time.Since(startTime).Seconds(), 2*fileBytes/linkRate)
+			time.Sleep(time.Second - time.Since(startTime))
+		}
+		require.Greater(t, <-backgroundRate, 0.9*(linkRate-fileBytes))
+
+		go func() { backgroundRate <- n.measureRate(t, true, 20*time.Second) }()
+		require.Greater(t, n.measureRate(t, false, 20*time.Second), 0.85*linkRate)
+		require.Greater(t, <-backgroundRate, 0.02*linkRate)
+	})
 }
 
 func TestDelayOfAnotherCauseDoesNotStopDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const linkRate = 20e6
-		sentRate, _ := sendForAMinute(t, linkRate, time.Second)
-		require.Greater(t, sentRate, 0.6*linkRate, "the first half is at the link's rate, and the second at minUsualShare")
+		n := newModelNetwork(linkRate)
+		n.measureRate(t, false, 30*time.Second)
+		n.change(func() { n.foreignDelay = time.Second })
+		require.Greater(t, n.measureRate(t, false, 30*time.Second), 0.4*linkRate)
 	})
 }
 
 func TestOneLateAcknowledgementCostsLittle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		delay := time.Second
-		limiter := newEgressLimiter(func() time.Duration { return delay })
-		time.Sleep(time.Minute)
-		require.NoError(t, limiter.wait(t.Context(), 1))
-		delay = 0
+		n := newModelNetwork(1e9)
+		n.foreignDelay = 200 * time.Millisecond
+		n.send(t.Context(), false, 1, new(atomic.Int64))
+		n.change(func() { n.foreignDelay = 0 })
+		time.Sleep(2 * pauseDelay)
 		startTime := time.Now()
-		require.NoError(t, limiter.wait(t.Context(), 100<<20))
-		require.Less(t, time.Since(startTime), 7*time.Second)
+		n.send(t.Context(), false, 100<<20, new(atomic.Int64))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestStreamThatWaitsForTheNetworkSendsHeartbeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, heartbeatCount := time.Now(), 0
+		limiter := newEgressLimiter(func() (time.Duration, bool) { return max(0, time.Second-time.Since(startTime)), true })
+		_, err := limiter.acquireBytes(t.Context(), &caller{}, 1, func() error { heartbeatCount++; return nil })
+		require.NoError(t, err)
+		require.Equal(t, 2, heartbeatCount)
 	})
 }

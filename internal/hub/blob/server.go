@@ -62,7 +62,8 @@ type Options struct {
 	Datagrams      *datagram.Server // optional
 	Logger         *slog.Logger
 	// MeasureQueueDelay, if set, returns for how long this node's packets wait in the network. It does not block.
-	MeasureQueueDelay func() time.Duration
+	// While the delay is unknown, downloads are not limited.
+	MeasureQueueDelay func() (delay time.Duration, isKnown bool)
 }
 
 // Server implements api.BlobServer.
@@ -183,15 +184,22 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 		return err
 	}
 	defer bufferpool.Put(message) // Send has copied each frame
+	acquireBytes := func(maxBytes int) (int, error) {
+		return s.egress.acquireBytes(stream.Context(), origin, maxBytes, sendHeartbeat)
+	}
 	if sender := s.options.Datagrams.NewSender(request.Datagrams, message); sender != nil {
-		return (&datagramStream{stream: stream, requests: requests, sender: sender, egress: s.egress}).run(request)
+		return (&datagramStream{stream: stream, requests: requests, sender: sender, acquireBytes: acquireBytes}).run(request)
 	}
 	// The first response is sent even without a grant, because it announces the size.
-	for sentBytes, windowBytes := 0, s.options.GetWindowBytes(stream.Context()); ; windowBytes = 0 {
-		end := max(sentBytes, min(len(message), int(request.GrantedBytes), sentBytes+frameBytes))
-		if err := s.egress.wait(stream.Context(), end-sentBytes); err != nil {
-			return err
+	for sentBytes, acquiredBytes, windowBytes := 0, 0, s.options.GetWindowBytes(stream.Context()); ; windowBytes = 0 {
+		if acquiredBytes == sentBytes {
+			byteCount, err := acquireBytes(min(len(message), int(request.GrantedBytes)) - sentBytes)
+			if err != nil {
+				return err
+			}
+			acquiredBytes += byteCount
 		}
+		end := min(acquiredBytes, sentBytes+frameBytes)
 		err := stream.Send(&api.ReadChunksResponse{TotalBytes: uint32(len(message)), Frame: message[sentBytes:end], WindowBytes: windowBytes})
 		if sentBytes = end; err != nil || sentBytes == len(message) {
 			return err
@@ -224,8 +232,14 @@ func (s *Server) ReadPadding(ctx context.Context, request *api.ReadPaddingReques
 	if request.ByteCount > uint32(len(padding)) {
 		return nil, status.Errorf(codes.InvalidArgument, "byte_count %d exceeds %d", request.ByteCount, len(padding))
 	}
-	if err := s.egress.wait(ctx, int(request.ByteCount)); err != nil {
-		return nil, err
+	origin := s.newCaller(ctx)
+	origin.isBackground.Store(true)
+	for remainingBytes := int(request.ByteCount); remainingBytes > 0; {
+		byteCount, err := s.egress.acquireBytes(ctx, origin, remainingBytes, func() error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		remainingBytes -= byteCount
 	}
 	return &api.ReadPaddingResponse{Padding: padding[:request.ByteCount], WindowBytes: s.options.GetWindowBytes(ctx)}, nil
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,5 +63,41 @@ func TestReaderPromotesAPrefetchThatWaitsAtTheHub(t *testing.T) {
 		err := f.verifyRead(t.Context(), missing.requests, func() packstore.Priority { return packstore.Priority{Class: packstore.Class(class.Load())} }, nil)
 		require.ErrorIs(t, err, packstore.ErrNotFound)
 		require.InDelta(t, 1.5, time.Since(startTime).Seconds(), 0.5)
+	})
+}
+
+func TestPromotionRepeatsTheGrantWithoutAHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, class := newScheduler(time.Now()), packstore.ClassPrefetch
+		f := s.addFlow(func() packstore.Priority { return packstore.Priority{Class: class} })
+		f.restart(1000)
+		_, err := f.takeGrant(t.Context())
+		require.NoError(t, err)
+		(&requestSender{flow: f}).handleHeartbeat()
+		class = packstore.ClassAwaited
+		s.updateRate()
+		ctx, cancel := context.WithTimeout(t.Context(), probeInterval)
+		defer cancel()
+		grantedBytes, err := f.takeGrant(ctx)
+		require.NoError(t, err)
+		require.Equal(t, unlimitedGrant, grantedBytes)
+	})
+}
+
+func TestPaddingThatWaitsAtTheHubDoesNotFillTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(time.Now())
+		takeGrants := func(class packstore.Class, totalBytes int) (grantedBytes int) {
+			f := s.addFlow(fixPriority(class, 0))
+			f.restart(totalBytes)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			for next, err := f.takeGrant(ctx); err == nil; next, err = f.takeGrant(ctx) {
+				grantedBytes = next
+			}
+			return grantedBytes
+		}
+		require.Less(t, takeGrants(classPadding, 100<<20), 5<<20)
+		require.Equal(t, unlimitedGrant, takeGrants(packstore.ClassAwaited, 1<<20))
 	})
 }

@@ -105,6 +105,12 @@ func (s *scheduler) updateRate() (grantedBytes int64) {
 		s.throttle.update(s.pacer, s.usage.time)
 		s.publishEstimateLocked()
 		s.usage.isWindowLimited = false
+		for _, f := range s.flows {
+			if f.isDeferred && f.isAwaited() {
+				f.isDeferred, f.isPromoted = false, true
+				channel.Notify(f.wakeup)
+			}
+		}
 		grantedBytes = s.usage.grantedBytes
 	})
 	return grantedBytes
@@ -123,6 +129,7 @@ type flow struct {
 	isStarted  bool // takeGrant has returned
 	// isDeferred means that the hub has queued a download that nobody awaits, so its grants do not occupy the link.
 	isDeferred bool
+	isPromoted bool // it is no longer deferred, and the hub has yet to learn that
 	// slowStartBytes is the congestion window of a connection in slow start when the attempt started, or else 0.
 	slowStartBytes int
 	totalBytes     int
@@ -169,8 +176,10 @@ func (s *scheduler) update(change func()) {
 			(!f.isPrefetch() && f.priority.Class != classPadding || s.throttle.allowsGrant(now))
 	}
 	freeWindowBytes := s.pacer.computeWindow()
+	// The hub may queue padding too, but its calls have no heartbeats that would defer them.
+	isPaddingIgnored := slices.ContainsFunc(s.flows, func(f *flow) bool { return f.needsGrant() && f.priority.Class != classPadding })
 	for _, f := range s.flows {
-		if !f.isDeferred {
+		if !f.isDeferred && (!isPaddingIgnored || f.priority.Class != classPadding) {
 			freeWindowBytes -= f.grantedBytes - f.deliveredBytes
 		}
 		if s.tokenBytes > 0 && f.needsGrant() {
@@ -287,7 +296,7 @@ func (f *flow) restart(totalBytes int) {
 		f.scheduler.usage.deliveredBytes += int64(f.takenBytes - f.deliveredBytes)
 		f.scheduler.chargeLocked(f.takenBytes - f.grantedBytes)
 		f.totalBytes, f.grantedBytes, f.takenBytes, f.deliveredBytes = totalBytes, 0, 0, 0
-		f.connection, f.isStartDue, f.isStarted, f.isDeferred, f.slowStartBytes = nil, false, false, false, 0
+		f.connection, f.isStartDue, f.isStarted, f.isDeferred, f.isPromoted, f.slowStartBytes = nil, false, false, false, false, 0
 	})
 }
 
@@ -312,21 +321,21 @@ func (f *flow) recordProgress(deliveredBytes, totalBytes int) {
 
 // takeGrant waits for a new grant and returns the cumulative granted bytes. The last grant is
 // unlimitedGrant, so that a download larger than its estimate needs no further round trip. The first is 0
-// if the attempt is due to start before it has a grant.
+// if the attempt is due to start before it has a grant. After a promotion it repeats the last grant.
 func (f *flow) takeGrant(ctx context.Context) (int, error) {
 	for {
-		grantedBytes, isStartDue := 0, false
+		grantedBytes, isRequestDue := 0, false
 		f.scheduler.update(func() {
-			isStartDue = f.isStartDue && !f.isStarted
-			f.isStarted = f.isStarted || isStartDue || f.grantedBytes > 0
-			if f.grantedBytes > f.takenBytes {
+			isRequestDue = f.isStartDue && !f.isStarted || f.isPromoted
+			f.isStarted, f.isPromoted = f.isStarted || isRequestDue || f.grantedBytes > 0, false
+			if f.grantedBytes > f.takenBytes || isRequestDue {
 				f.takenBytes, grantedBytes = f.grantedBytes, f.grantedBytes
 				if f.takenBytes == f.totalBytes {
 					grantedBytes = unlimitedGrant
 				}
 			}
 		})
-		if grantedBytes > 0 || isStartDue {
+		if grantedBytes > 0 || isRequestDue {
 			return grantedBytes, nil
 		}
 		select {

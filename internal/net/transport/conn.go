@@ -161,22 +161,6 @@ func (c *Conn) GetUsage() (usage Usage) {
 	return usage
 }
 
-// MeasureQueueDelay returns by how much TCP's round trip exceeds its minimum, which the peer's processor load does not affect.
-// isKnown is false without a connection.
-func (c *Conn) MeasureQueueDelay() (delay time.Duration, isKnown bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.active == nil {
-		return 0, false
-	}
-	info := readTCPInfo(c.active.tcpConn)
-	roundTrip := time.Duration(info.Rtt) * time.Microsecond
-	if info.Unacked > 0 && info.Last_ack_recv > info.Last_data_sent { // the average lags a queue that grows
-		roundTrip = max(roundTrip, time.Duration(info.Last_data_sent)*time.Millisecond)
-	}
-	return max(0, roundTrip-time.Duration(info.Min_rtt)*time.Microsecond), true
-}
-
 // WaitConnected waits until there is a connection or ctx ends.
 func (c *Conn) WaitConnected(ctx context.Context) error {
 	for {

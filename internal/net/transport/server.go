@@ -48,6 +48,7 @@ type Server struct {
 	mirrors       mirrorService
 	direct        directConns
 	losses        lossNotices
+	queueDelays   queueDelayMeter
 	region        string        // fixed before Serve
 	contacts      sync.Map      // *contactTimes by office
 	handshakeGate *cpugate.Gate // optional; fixed before Serve
@@ -241,6 +242,9 @@ type livenessService struct {
 func (s livenessService) Probe(stream api.Liveness_ProbeServer) error {
 	client := getClient(stream.Context())
 	defer s.server.mirrors.register(client)()
+	if client.identity.Matches(AnyHub) {
+		defer s.server.queueDelays.register(client)()
+	}
 	go func() { // ends with the stream
 		for probe := (&api.ProbeMessage{}); stream.RecvMsg(probe) == nil; {
 			if probe.GetIsOverdue() {
