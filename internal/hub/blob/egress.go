@@ -148,7 +148,8 @@ type egressControl struct {
 
 	waitTime, decreaseTime time.Time // the last wait for the rate, and its last decrease
 	pauseTime              time.Time // zero without a pause
-	queuedBytes            int64     // in the network at pauseTime; 0 if the streams had sent below the rate
+	queuedBytes            int64     // in the network at pauseTime
+	isRateTooHigh          bool      // the streams were waiting for the rate when the queue grew
 }
 
 type egressSample struct {
@@ -177,18 +178,18 @@ func (c *egressControl) update(delay time.Duration, isKnown bool, now time.Time)
 	switch queueDelay, pauseLength := delay-c.foreignDelay, now.Sub(c.pauseTime); {
 	case !c.isPaused():
 		if queueDelay > pauseDelay {
-			if c.pauseTime, c.queuedBytes = now, 0; now.Sub(c.waitTime) < queueDelay {
-				c.queuedBytes = c.countBytesSince(now.Add(-queueDelay))
-			}
+			c.pauseTime, c.queuedBytes, c.isRateTooHigh = now, c.countBytesSince(now.Add(-queueDelay)), now.Sub(c.waitTime) < queueDelay
 		}
 	case pauseLength >= maxPauseTime:
 		c.pauseTime, c.foreignDelay = time.Time{}, delay
 	case queueDelay < resumeDelay:
-		if c.pauseTime = (time.Time{}); c.queuedBytes > 0 {
-			// The queue is empty, so the link has carried at least the average.
-			averageRate := float64(c.sentBytes-c.history[0].sentBytes) / now.Sub(c.history[0].time).Seconds()
-			capacity := max(float64(c.queuedBytes)/pauseLength.Seconds(), averageRate)
+		// The queue is empty, so the link has carried at least the average.
+		averageRate := float64(c.sentBytes-c.history[0].sentBytes) / now.Sub(c.history[0].time).Seconds()
+		capacity := max(float64(c.queuedBytes)/pauseLength.Seconds(), averageRate)
+		if c.pauseTime = (time.Time{}); c.isRateTooHigh {
 			c.rate, c.decreaseTime = max(minEgressRate, capacityShare*min(c.rate, capacity)), now
+		} else { // downloads may not have caused the queue, so the rate keeps its growth
+			c.rate = min(c.rate, max(initialEgressRate, capacity))
 		}
 	}
 }
