@@ -36,7 +36,7 @@ Up to the commit the filer has seen the same calls at the same times.
 
 ## Effects of the delay
 
-An independent test found three. The [second and third](bugs/set-wait-delays-restriction-and-move.md) are fixed.
+An independent test found three. The [first](bugs/revert-undoes-set-before-since.md) is fixed for `revert`, and the [others](bugs/set-wait-delays-restriction-and-move.md) are fixed.
 
 | Script | Effect |
 |---|---|

@@ -13,6 +13,7 @@ import (
 
 	"leasefs/api"
 	"leasefs/internal/admin"
+	"leasefs/internal/admin/filer/history"
 	"leasefs/internal/admin/filer/share"
 	"leasefs/internal/core/namespace"
 )
@@ -47,6 +48,7 @@ type revertPlan struct {
 	scope     scope
 
 	rows       []*api.Activity // the user's, newest first
+	earlyRows  []*api.Activity // see excludeEarlySaves
 	isPlanned  map[rowKey]bool
 	users      map[userKey]bool
 	names      []*revertedName // of files and symlinks, newest first
@@ -63,7 +65,7 @@ type revertPlan struct {
 }
 
 // readPlan widens s to the whole file sets that it has members of. directoryChanges are those of all users.
-func readPlan(view *share.View, request admin.RevertRequest, s scope, directoryChanges []*api.Activity) (p *revertPlan, err error) {
+func readPlan(view *share.View, reader *history.Reader, request admin.RevertRequest, s scope, directoryChanges []*api.Activity) (p *revertPlan, err error) {
 	for isWidened := true; isWidened && err == nil; {
 		p = &revertPlan{
 			view: view, user: request.User, startTime: share.ConvertStartTime(request.Since), scope: s,
@@ -71,6 +73,9 @@ func readPlan(view *share.View, request admin.RevertRequest, s scope, directoryC
 			directories: map[string]revertedDirectory{}, otherDirectoryChanges: map[string][]*api.Activity{}, lastOtherSaves: map[string]*api.Activity{},
 		}
 		if err = p.readRows(); err == nil {
+			err = p.excludeEarlySaves(reader)
+		}
+		if err == nil {
 			p.groupRows()
 			isWidened, err = p.readOtherChanges()
 		}

@@ -60,7 +60,7 @@ func Run(view *share.View, reader *history.Reader, findUser func(text string) (a
 		response.Kept, response.Failures = []admin.KeptName{}, []admin.RestoreFailure{}
 		r := &reversion{view: view, history: reader, isDryRun: request.IsDryRun, response: response}
 		newChange, err := r.runPlan(request)
-		if err == nil && len(r.plan.rows) == 0 && newChange == nil {
+		if err == nil && len(r.plan.isPlanned) == 0 && newChange == nil {
 			_, err = findUser(request.User)
 		}
 		if newChange != nil && planCount == maxPlanCount {
@@ -79,6 +79,9 @@ func (r *reversion) runPlan(request admin.RevertRequest) (*api.Activity, error) 
 	recall, err := r.preparePlan(request)
 	if err != nil {
 		return nil, err
+	}
+	for _, row := range r.plan.earlyRows {
+		r.recordKept(share.CleanPath(row.Path), "has a save at "+admin.FormatTime(share.ConvertTime(row.SaveTime))+", which committed later; an earlier start time undoes it too")
 	}
 	r.directories = newDirectoryReversion(r, r.plan)
 	groups := r.selectGroups()
@@ -137,7 +140,7 @@ func (r *reversion) preparePlan(request admin.RevertRequest) (recall share.TreeR
 	}
 	permissionChanges, err := readDirectoryChanges(r.view, api.Activity_PERMISSIONS, startTime)
 	if err == nil {
-		r.plan, err = readPlan(r.view, request, s, slices.Concat(moves, permissionChanges))
+		r.plan, err = readPlan(r.view, r.history, request, s, slices.Concat(moves, permissionChanges))
 	}
 	r.changedPaths = maps.Clone(s)
 	return recall, err
