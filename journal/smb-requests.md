@@ -70,3 +70,21 @@ A write-open now trusts the standby's latest clock reading. A review found that 
 
 With ten NetBench clients on a busy machine, a `GETXATTR` takes 0.14 ms instead of 0.02 ms, because it waits for the edge core's mutex. Reads of attributes and names are a fifth of the requests' time,
 and writes, write-opens and closes nearly half. With 50 clients one filer serves 2,800 operations a second, probably because of [that mutex](mutex-handover.md).
+
+## A second look, at `ca4ebc32`
+
+No change came of it. `perf` sampled eight otherwise idle cores of a machine whose disk was shared, one run each:
+
+| `smb-saves` | Times Samba's | Polling for requests | Sections under the mutex | Calls to the standby | The log |
+|---|---|---|---|---|---|
+| 50 kB by rename | 3.5: 31 against 8.9 ms | 30% of the primary's CPU time | 11% | 4% | 5% |
+| 2 MB in 4 KiB writes | 4.5: 840 against 187 ms | 36% | 7% | 9% | Little |
+| 20 MB in 1 MiB writes | 2.0: 130 against 65 ms | 13% | Little | Not separated | Little |
+
+The cores were 85% idle, and the primary's largest part is its wait for Samba. So less CPU time cannot reach 2: the seven waits for the standby, and the hop of each write, stand in the way as above.
+Each of those waits precedes a reply that the client does not repeat.
+
+**The slowest saves of a peak are its largest files.** `morning-peak --smb --offices 10 --opens 600 --duration 36s --mean-size 2MB --users 20` on those cores had a median of 56 ms and a p99 of 245 ms.
+The slowest two of 195 saves spent 223 of their 267 ms in writes, and 8 ms in the fsync. Saves under 1 MB had a p99 of 147 ms, and those above 10 MB a median of 164.
+With 12 offices on six cores the writes were 1,482 of 1,896 ms. The benchmark's client writes 1 MiB at a time, at 6.5 ms each on idle cores, of which Samba and the client need half.
+So 300 ms allow a file of 48 MB on idle cores, and the full-size tree has larger ones.
