@@ -91,6 +91,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Keeping the disk out of the office-wide lock](disk-outside-the-lock.md)
 - [Handing the file system's mutex to the next goroutine](mutex-handover.md)
 - [Why saves on one machine were slower than the baseline's](cache-writeback.md)
+- [Transfers and saves on a disk that cannot keep up](slow-disk-hand-offs.md)
 - [The memory and CPU time of a byte](pooled-buffers.md)
 - [The cost of an idle filer](idle-filer.md)
 - [Waits in the path of a call or a commit](waits.md)
