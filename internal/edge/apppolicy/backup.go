@@ -23,14 +23,14 @@ func (p *Policy) MayChangeAsBackup(op *call.Operation, name *call.Name) bool {
 	}
 	switch name.Intent {
 	case call.IntentChange:
-		return p.isBackupName(op, name.Key)
+		return len(p.listOwnDocuments(op, name.Key)) > 0
 	case call.IntentPlaceFile:
 		return p.isRenameToBackup(op, name)
 	case call.IntentOpen: // the handle must not show a version that may be outdated, nor begin the edit of another document
 		isEmptied := op.TruncatesFile && slices.ContainsFunc(p.listOwnDocuments(op, name.Key), func(document namespace.Key) bool {
 			return p.config.Patterns.IsBackup(name.Key.Name, document.Name)
 		})
-		return isEmptied || p.tree.GetLiveInode(name.Key) == nil && p.isBackupName(op, name.Key)
+		return isEmptied || p.tree.GetLiveInode(name.Key) == nil && len(p.listOwnDocuments(op, name.Key)) > 0
 	}
 	return false
 }
@@ -47,11 +47,7 @@ func (p *Policy) isRenameToBackup(op *call.Operation, destination *call.Name) bo
 	}
 	documents := p.listOwnDocuments(op, destination.Key)
 	return slices.Contains(documents, source) ||
-		len(documents) > 0 && p.catalog.Get(source).GetInode() != nil && p.isBackupName(op, source)
-}
-
-func (p *Policy) isBackupName(op *call.Operation, key namespace.Key) bool {
-	return len(p.listOwnDocuments(op, key)) > 0
+		len(documents) > 0 && p.catalog.Get(source).GetInode() != nil && len(p.listOwnDocuments(op, source)) > 0
 }
 
 // listOwnDocuments returns the documents of which key may be the backup: those that the client of op edits in or above its
