@@ -219,6 +219,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [A collapsed peak, and the measurements around it](final-measurements.md) †
 - [Getting through ten minutes](ten-minute-peak.md) †
 - [The peak at full size: where the time goes](full-size-peak.md)
+- [The peak at full size in 0.7.0: where the time goes](full-size-peak-0.7.0.md)
 - [What the fixes of 0.7.0 cost the peak](cost-of-fixes-in-0.7.0.md)
 - [Earlier results](earlier-results.md)
 - [The corrupt reads of a peak without a standby were the benchmark's error](failed-saves-in-a-peak.md)
