@@ -12,7 +12,7 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 | No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. |
 | No change, after its user has emptied the file | It has half a save. |
 | Half a save, under a quota | The save fails. A truncation to the saved size and an `fsync` end the failure. |
-| A byte-range lock on a SQLite database without a journal file | The save fails until its next change, which is the rollback. |
+| A byte-range lock on a SQLite database without a journal file | The save fails until its next change, which is the rollback [unless another lock precedes it](bugs/quota-publishes-corrupt-database.md). |
 | Unsaved writes, and only other handles were refused | Its save succeeds, as it would have just before the refusal. The previous version becomes a visible copy, and the refused handles go on failing. |
 | Half a save, under a block | The name returns to its last version at once, and the handle keeps failing. |
 

@@ -257,6 +257,43 @@ func TestRollbackFromMemoryEndsTheRefusalOfAQuota(t *testing.T) {
 	}
 }
 
+func TestTransactionAfterAMissingRollbackDoesNotEndTheRefusal(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ isPartial, isRefusedAgain bool }{
+		"partial transaction":          {isPartial: true},
+		"second refusal":               {isPartial: true, isRefusedAgain: true},
+		"transaction without a change": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				alice, bob, _ := f.startWithQuota()
+				alice.revise("job/plan.dwg", "SQLite format 3\x00")
+				handle, expected := alice.edit("job/plan.dwg")
+				beginTransaction := func() {
+					_, err := alice.tryLockRange(handle)
+					require.NoError(t, err)
+				}
+				beginTransaction()
+				if alice.writeUnsaved(handle, "half", 16); !testCase.isPartial {
+					beginTransaction()
+				}
+				require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
+				if beginTransaction(); testCase.isRefusedAgain {
+					require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
+				}
+				alice.writeUnsaved(handle, "rows", 16)
+				expectedErr := filesystem.ErrQuotaExceeded
+				if !testCase.isPartial {
+					expected, expectedErr = expected+"rows", nil
+				}
+				require.ErrorIs(t, alice.tryClose(handle), expectedErr)
+				f.waitUntilConverged()
+				require.Equal(t, expected, bob.read("job/plan.dwg"))
+			})
+		})
+	}
+}
+
 func TestRefusalFailsOnlyTheSavesOfItsOwnHandles(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

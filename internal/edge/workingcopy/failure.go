@@ -62,6 +62,13 @@ func (f *SaveFailure) RecordResize(writer *opens.Handle, isSavedSize bool) {
 	}
 }
 
+// ClearRefusedWriters keeps EndOwnRefusal and EndOtherRefusals from ending the failure. It may be called on nil.
+func (f *SaveFailure) ClearRefusedWriters() {
+	if f != nil {
+		f.refusedWriters = nil
+	}
+}
+
 // EndOwnRefusal ends a failure that consists only of refusals of writer.
 func (c *Copy) EndOwnRefusal(writer *opens.Handle) {
 	if c.failure != nil && slices.Equal(c.failure.refusedWriters, []*opens.Handle{writer}) {

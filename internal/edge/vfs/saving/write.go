@@ -65,12 +65,25 @@ func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, length int, caus
 		return cause
 	}
 	if s.isDatabaseConnection(writer) {
-		getHandleProgress(writer).awaitsRollback, length = true, 0 // it does not repeat the write
+		detectMissingRollback(writer)
+		progress := getHandleProgress(writer)
+		progress.hasPartialTransaction = progress.changeLockCount == verdict.GetTrackedHandle(writer).RangeLockCount()
+		progress.awaitsRollback, length = true, 0 // it does not repeat the write
 	}
 	if !s.monitor.IsClosed() {
 		s.flushes.RefuseWrite(writer, offset, length, cause)
 	}
 	return cause
+}
+
+// detectMissingRollback precedes a change or a refusal. SQLite rolls back before it requests another lock,
+// so a lock after a partial transaction shows that the database stays inconsistent.
+func detectMissingRollback(writer *opens.Handle) {
+	progress := getHandleProgress(writer)
+	if progress.awaitsRollback && progress.hasPartialTransaction && progress.changeLockCount != verdict.GetTrackedHandle(writer).RangeLockCount() {
+		progress.awaitsRollback = false
+		workingcopy.Get(writer.Node()).Failure().ClearRefusedWriters()
+	}
 }
 
 // isDatabaseConnection may block. It reports whether writer has locked a SQLite database, whose journal may be in its program's memory.
@@ -171,7 +184,10 @@ func (s *Saver) checkChange(writer *opens.Handle, offset int64) error {
 func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition uint64) {
 	written := writer.Node()
 	working := workingcopy.Get(written)
-	if progress := getHandleProgress(writer); progress.awaitsRollback {
+	detectMissingRollback(writer)
+	progress := getHandleProgress(writer)
+	progress.changeLockCount = verdict.GetTrackedHandle(writer).RangeLockCount()
+	if progress.awaitsRollback {
 		progress.awaitsRollback = false
 		working.EndOwnRefusal(writer)
 	}
@@ -184,7 +200,7 @@ func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition 
 	s.flushes.NoteAppend(writer, offset)
 	// The opener's own close of a duplicate saves a change in place. A shell makes such closes while it fills an empty file.
 	if slices.Contains(working.FlushedWriters(), writer) &&
-		(getHandleProgress(writer).hasInheritedSave || working.IsRewritten() || !s.flushes.HasVersionToProtect(written)) {
+		(progress.hasInheritedSave || working.IsRewritten() || !s.flushes.HasVersionToProtect(written)) {
 		s.flushes.MarkFlushUnfinished(written)
 	}
 	return s.markers.StoreWriteMarkerAt(writer, offset)
