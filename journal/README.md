@@ -22,6 +22,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [A byte-range lock needs the lease](range-locks.md)
 - [What a refusal in an outage says](outage-errors.md)
 - [Overload must not look like a failure](overload-refusals.md)
+- [Late is not dead](late-is-not-dead.md)
 
 ## Saves and conflict copies
 
