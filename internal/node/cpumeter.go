@@ -19,7 +19,7 @@ func (processCPUMeter) ReadCPUTime() time.Duration {
 func (m processCPUMeter) MeasureCPUShare(duration time.Duration) float64 {
 	startTime, startCPUTime := time.Now(), m.ReadCPUTime()
 	for time.Since(startTime) < duration {
-		for sliceStart := time.Now(); time.Since(sliceStart) < time.Millisecond; { // a busy loop is the measurement
+		for sliceStart := time.Now(); time.Since(sliceStart) < time.Millisecond; { //nolint:revive // the busy loop is the measurement
 		}
 		runtime.Gosched() // the saves of the primary go first
 	}
