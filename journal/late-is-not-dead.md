@@ -22,14 +22,15 @@ The decision on a recall stays in the users' queue. Ahead of it, it would overta
 
 ## What each step did
 
-The scripts ran on 12 cores of a shared machine with a load average of 100 to 1,300. Each figure is one run.
+The scripts ran on 12 cores of a shared machine with a load average of 6 to 1,300. Each figure is one run.
 
 | Build | Hub network: refusals of 224 | Busy filer: refusals in each burst of 90 |
 |---|---|---|
 | ca4ebc32 | 212 | 0, 0, 79 |
 | Late shards, the urgent queue, the primary's own lateness | 16, 49, 149, 0 | 0, 0, 0; 0, 7; 0, 0, 0 |
 | Also a heartbeat's timeout of 4 s, and late shards from a node with outdated revocations | 47, 0, 47 | 0, 35 |
-| Also the repetition after a move, and the standby's report | NETWORK_RESULTS | FILER_RESULTS |
+| Also the repetition after a move, and the standby's report | 1, 0, 0, 0 | 0 in nine bursts |
+| Also the new limit on downloads | 0, 0, 0 | |
 
 I expected the second row to be enough. Traces showed what it lacked:
 
@@ -38,7 +39,7 @@ I expected the second row to be enough. Traces showed what it lacked:
 - At 3% of a core the primary took 3.7 s to build its next heartbeat, although that was first in the queue for the mutex. I infer that twelve threads overdraw the quota, and the whole process then stalls.
   Nothing within that process can help.
 
-The hub's limit on downloads was the former one in all these runs. The remaining refusal had this cause: the holder's hub node knew no leader for 3 s, so the leader heard nothing of the holder.
+In a third of the bursts the standby took over from the starved primary, as it should. The single refusal of the fourth row had this cause: the holder's hub node knew no leader for 3 s, so the leader heard nothing of the holder.
 A leader could wait longer after another node has been lost and has returned. That would also delay real verdicts after each restart of a node, so it was not built.
 
 ## Real failures
@@ -68,7 +69,7 @@ The standby's timer ticks are punctual under any quota that covers its small sha
 | Never hand over while calls are queued | Not built. A starved primary has queued calls too. |
 | **The standby computes for 1 s, and the primary hands over only if that got three times its own CPU time** | Chosen |
 
-With 5, 10 and twice 15% of a core for each filer, all 600 edits succeeded and the roles stayed. The former build failed over twice in one run at 15%.
+With 5, 10 and three times 15% of a core for each filer, all 600 edits succeeded and the roles stayed. The former build failed over twice in one run at 15%.
 A handover takes about 1 s longer, and a primary that gets a third of a core never hands over.
 
 `TestStarvedPrimaryStillDetectsDeadStandby` had passed only because the primary handed over to its dead standby: the slowed timeouts took 94 s. So a measurement without an answer in 8 s also ends the pair.
@@ -76,7 +77,7 @@ A handover takes about 1 s longer, and a primary that gets a third of a core nev
 ## A bound on admitted calls: not built
 
 Without any CPU limit, 2,500 simultaneous edits of 5 kB took 39 and 88 s, and after a starvation up to 2,390 reads failed with `EHOSTUNREACH`. I blamed the unbounded calls and their polling.
-The profile showed [the scheduler of transfers](bugs/many-downloads-stall-each-other.md) instead. With that fixed, the burst took 3.8 s.
+The profile showed the scheduler of transfers instead, which reads every priority at each update. In a build that reads them less often, the burst took 3.8 and 5.5 s.
 
 Any gate lets recalls and idle timers overtake a close or the next step of a save. That may explain the 78 wrong refusals of the [earlier gate](overload-refusals.md).
 A fixed count also lets calls that wait for a large upload block all others, and the calls that would end their wait. The kernel's number of threads is still the only bound.
