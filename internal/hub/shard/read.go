@@ -23,9 +23,19 @@ func (s *queryService) lookUpName(c *call, request *api.LookupRequest) (*api.Loo
 	response := &api.LookupResponse{}
 	keys := []*api.Key{request.Key}
 	readUnlocked := func(read func(state.View)) *api.HubError { return s.transactions.readUnlocked(c, keys, read) }
-	return response, s.readArchived(c, readUnlocked, keys, func(view state.View, archived archivedView) {
-		response.Entry = archived.getEntry(view, namespace.DecodeKey(request.Key))
+	var awaitedPosition uint64
+	err := s.readArchived(c, readUnlocked, keys, func(view state.View, archived archivedView) {
+		// The previous head of a moved directory would admit a write-open beneath it, which can no longer veto the move.
+		if key := namespace.DecodeKey(request.Key); archived.isMoveWithheld(key) {
+			response.Entry, awaitedPosition = view.GetEntry(key), view.GetFeedPosition()
+		} else {
+			response.Entry = archived.getEntry(view, key)
+		}
 	})
+	if err != nil || awaitedPosition == 0 {
+		return response, err
+	}
+	return response, s.withheld.awaitEntries(c, awaitedPosition, []*api.Entry{response.Entry})
 }
 
 // readArchived calls read with a state from readState, and the archivedView of the directories of keys.

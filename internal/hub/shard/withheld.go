@@ -53,6 +53,7 @@ type withheldHead struct {
 	previous *api.Entry // nil if the change only waits behind a commit, so that reads may return it
 	// isConcurrent: the leases of other names in the directory need not follow the change.
 	isConcurrent bool
+	isMove       bool // a directory has left the name
 }
 
 func newWithheldFeed(t *term, feed *feed) *withheldFeed {
@@ -80,9 +81,9 @@ func (w *withheldFeed) observeResultLocked(result *state.Result) {
 		return
 	}
 	for _, previous := range result.PreviousHeads {
-		head := &withheldHead{key: namespace.DecodeKey(previous.Key), position: result.Position, author: author, isConcurrent: isUnarchived}
+		head := &withheldHead{key: namespace.DecodeKey(previous.Entry.Key), position: result.Position, author: author, isConcurrent: isUnarchived}
 		if isUnarchived {
-			head.previous = previous
+			head.previous, head.isMove = previous.Entry, previous.IsMoved
 		}
 		w.heads, w.headsByDirectory[head.key.DirectoryID] = append(w.heads, head), append(w.headsByDirectory[head.key.DirectoryID], head)
 	}
@@ -254,6 +255,11 @@ func (v archivedView) isWithheld(version *api.Entry) bool {
 	}
 	head := v.heads[namespace.DecodeKey(version.GetKey())]
 	return head != nil && head.previous != nil && version.Position >= head.position
+}
+
+// isMoveWithheld reports whether a directory has left key by a move that the archive lacks.
+func (v archivedView) isMoveWithheld(key namespace.Key) bool {
+	return v.heads[key] != nil && v.heads[key].isMove
 }
 
 // selectArchived returns entry, or a copy of the previous head if entry is withheld.

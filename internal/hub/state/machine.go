@@ -50,7 +50,7 @@ type Result struct {
 	IsMigrating     bool            // see View.IsMigrating
 	Position        uint64          // the feed position after the command
 	Feed            *api.FeedRecord // nil if no name changed
-	PreviousHeads   []*api.Entry    // of the names in Feed that have changed by more than their announcement
+	PreviousHeads   []PreviousHead  // of the names in Feed that have changed by more than their announcement
 	HasAnnouncement bool
 	Sessions        []*api.SessionRecord // changed
 	RegrantWait     time.Duration        // of the renewal of Sessions[0], if the command was one

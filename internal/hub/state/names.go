@@ -102,6 +102,12 @@ func (v View) findVersion(key namespace.Key, versionID string) (found *api.Entry
 	return found
 }
 
+// PreviousHead is the head of a name before a log entry.
+type PreviousHead struct {
+	Entry   *api.Entry
+	IsMoved bool // Entry is a directory that the log entry has moved to another name
+}
+
 // nameChange is the net effect of a log entry on one name.
 type nameChange struct {
 	key                namespace.Key
@@ -277,7 +283,7 @@ func (t *nameTable) publishChanges() {
 	t.result.Feed = &api.FeedRecord{}
 	for _, name := range t.changes {
 		if t.result.Feed.Entries = append(t.result.Feed.Entries, name.after); !name.isOnlyAnnouncement {
-			t.result.PreviousHeads = append(t.result.PreviousHeads, name.before)
+			t.result.PreviousHeads = append(t.result.PreviousHeads, PreviousHead{Entry: name.before, IsMoved: name.directoryDestination != nil})
 		}
 	}
 	t.shard.FeedPosition++
