@@ -217,125 +217,37 @@ func TestNewConnectionRecoversItsDatabaseAfterAFailover(t *testing.T) {
 	})
 }
 
-func TestRollbackFromMemoryEndsTheRefusalOfAQuota(t *testing.T) {
+func TestLaterWriteDoesNotPublishARefusedSave(t *testing.T) {
 	t.Parallel()
-	const header = "SQLite format 3\x00"
-	for name, testCase := range map[string]struct {
-		start                          string
-		isLocked, isWritten, rollsBack bool
-		expectedErr                    error
-	}{
-		"database":            {start: header, isLocked: true, isWritten: true, rollsBack: true},
-		"first write":         {start: header, isLocked: true, rollsBack: true},
-		"no rollback":         {start: header, isLocked: true, isWritten: true, expectedErr: filesystem.ErrQuotaExceeded},
-		"copy of a database":  {start: header, isWritten: true, rollsBack: true, expectedErr: filesystem.ErrQuotaExceeded},
-		"other kind of files": {start: "document", isLocked: true, isWritten: true, rollsBack: true, expectedErr: filesystem.ErrQuotaExceeded},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(f *testCluster) {
-				alice, bob, _ := f.startWithQuota()
-				alice.revise("job/plan.dwg", testCase.start)
-				handle, expected := alice.edit("job/plan.dwg")
-				if testCase.isLocked {
-					_, err := alice.tryLockRange(handle)
-					require.NoError(t, err)
-				}
-				if testCase.isWritten {
-					alice.writeUnsaved(handle, "half", 16)
-				}
-				require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
-				if testCase.rollsBack {
-					alice.writeUnsaved(handle, "rows", 16)
-				}
-				if require.ErrorIs(t, alice.tryClose(handle), testCase.expectedErr); testCase.expectedErr == nil {
-					expected += "rows"
-				}
-				f.waitUntilConverged()
-				require.Equal(t, expected, bob.read("job/plan.dwg"))
-			})
-		})
-	}
-}
-
-func TestTransactionAfterAMissingRollbackDoesNotEndTheRefusal(t *testing.T) {
-	t.Parallel()
-	for name, testCase := range map[string]struct{ isPartial, isRefusedAgain bool }{
-		"partial transaction":          {isPartial: true},
-		"second refusal":               {isPartial: true, isRefusedAgain: true},
-		"transaction without a change": {},
+	for name, testCase := range map[string]struct{ usesOtherHandle, isSynced bool }{
+		"close of the refused connection": {},
+		"fsync of the refused connection": {isSynced: true},
+		"close of another user":           {usesOtherHandle: true},
+		"fsync of another user":           {usesOtherHandle: true, isSynced: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(f *testCluster) {
 				alice, bob, _ := f.startWithQuota()
 				alice.revise("job/plan.dwg", "SQLite format 3\x00")
-				handle, expected := alice.edit("job/plan.dwg")
-				beginTransaction := func() {
-					_, err := alice.tryLockRange(handle)
+				refused, saved := alice.edit("job/plan.dwg")
+				writer, handle := alice, refused
+				if testCase.usesOtherHandle {
+					writer = f.leeds.as(3)
+					handle, _ = writer.edit("job/plan.dwg")
+				} else {
+					_, err := alice.tryLockRange(refused)
 					require.NoError(t, err)
 				}
-				beginTransaction()
-				if alice.writeUnsaved(handle, "half", 16); !testCase.isPartial {
-					beginTransaction()
+				alice.writeUnsaved(refused, "half", 16)
+				require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
+				if writer.writeUnsaved(handle, "r", 16); testCase.isSynced {
+					require.ErrorIs(t, writer.fs.Fsync(handle), filesystem.ErrQuotaExceeded)
 				}
-				require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
-				if beginTransaction(); testCase.isRefusedAgain {
-					require.ErrorIs(t, alice.tryWriteAt(handle, strings.Repeat("x", 200), 20), filesystem.ErrQuotaExceeded)
+				if require.ErrorIs(t, writer.tryClose(handle), filesystem.ErrQuotaExceeded); testCase.usesOtherHandle {
+					require.ErrorIs(t, alice.tryClose(refused), filesystem.ErrQuotaExceeded)
 				}
-				alice.writeUnsaved(handle, "rows", 16)
-				expectedErr := filesystem.ErrQuotaExceeded
-				if !testCase.isPartial {
-					expected, expectedErr = expected+"rows", nil
-				}
-				require.ErrorIs(t, alice.tryClose(handle), expectedErr)
 				f.waitUntilConverged()
-				require.Equal(t, expected, bob.read("job/plan.dwg"))
-			})
-		})
-	}
-}
-
-func TestRefusalFailsOnlyTheSavesOfItsOwnHandles(t *testing.T) {
-	t.Parallel()
-	for name, testCase := range map[string]struct {
-		otherUID                                      uint32
-		isSynced, isRefusedToo, followsClose, isSaved bool
-	}{
-		"fsync of the same client":      {otherUID: 1, isSynced: true, isSaved: true},
-		"close of another client":       {otherUID: 3, isSaved: true},
-		"close of the same client":      {otherUID: 1},
-		"fsync after an own refusal":    {otherUID: 3, isSynced: true, isRefusedToo: true},
-		"open that overtakes a release": {otherUID: 3, isSynced: true, followsClose: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(f *testCluster) {
-				alice, bob, _ := f.startWithQuota()
-				refused, saved := alice.edit("job/plan.dwg")
-				alice.writeUnsaved(refused, "h", 0)
-				if testCase.followsClose {
-					require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
-					require.ErrorIs(t, alice.fs.Flush(refused), filesystem.ErrQuotaExceeded)
-				}
-				colleague := f.leeds.as(testCase.otherUID)
-				other, _ := colleague.edit("job/plan.dwg")
-				if colleague.writeUnsaved(other, "c", 1); testCase.isRefusedToo {
-					require.ErrorIs(t, colleague.tryWriteAt(other, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
-				}
-				if !testCase.followsClose {
-					require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
-				}
-				save, expected, expectedErr := colleague.fs.Flush, []string{saved}, filesystem.ErrQuotaExceeded
-				if testCase.isSynced {
-					save = colleague.fs.Fsync
-				}
-				if testCase.isSaved {
-					expected, expectedErr = []string{"hc" + saved[2:], saved}, nil
-				}
-				require.ErrorIs(t, save(other), expectedErr)
-				require.ErrorIs(t, alice.tryClose(refused), filesystem.ErrQuotaExceeded)
-				require.ErrorIs(t, colleague.tryClose(other), expectedErr)
-				f.waitUntilConverged()
-				require.Equal(t, expected[0], bob.read("job/plan.dwg"))
-				require.ElementsMatch(t, expected, slices.Collect(maps.Values(bob.readTree("job/"))))
+				require.Equal(t, saved, bob.read("job/plan.dwg"))
 			})
 		})
 	}

@@ -21,8 +21,6 @@ type SaveFailure struct {
 
 	refusedWriter *opens.Handle // nil unless the failure is the refusal of a write through it
 	isRolledBack  bool          // the last change of the size has restored the saved one
-	// refusedWriters has the handles of all refusals since the last complete state. It is nil if anything else has failed since.
-	refusedWriters []*opens.Handle
 }
 
 // Cause returns the error that has ended the save.
@@ -60,44 +58,6 @@ func (f *SaveFailure) RecordResize(writer *opens.Handle, isSavedSize bool) {
 	if f != nil {
 		f.isRolledBack = isSavedSize && writer == f.refusedWriter
 	}
-}
-
-// ClearRefusedWriters keeps EndOwnRefusal and EndOtherRefusals from ending the failure. It may be called on nil.
-func (f *SaveFailure) ClearRefusedWriters() {
-	if f != nil {
-		f.refusedWriters = nil
-	}
-}
-
-// EndOwnRefusal ends a failure that consists only of refusals of writer.
-func (c *Copy) EndOwnRefusal(writer *opens.Handle) {
-	if c.failure != nil && slices.Equal(c.failure.refusedWriters, []*opens.Handle{writer}) {
-		c.failure = nil
-	}
-}
-
-// EndOtherRefusals precedes a save through saver. If that has unsaved writes, and the failure consists only of refusals of other handles
-// for which isSeparate is true, it ends the failure, and returns those handles and its cause.
-func (c *Copy) EndOtherRefusals(saver *opens.Handle, isSeparate opens.Filter) (refusedWriters []*opens.Handle, cause error) {
-	failure := c.failure
-	if failure == nil || failure.refusedWriters == nil || !slices.Contains(c.unsavedWriters, saver) ||
-		slices.ContainsFunc(failure.refusedWriters, func(refused *opens.Handle) bool { return refused == saver || !isSeparate(refused) }) {
-		return nil, nil
-	}
-	c.failure = nil
-	return failure.refusedWriters, failure.cause
-}
-
-// SetFailure keeps the working copy from being saved until it is replaced.
-func (c *Copy) SetFailure(failure *SaveFailure) {
-	if refused := failure.refusedWriter; refused != nil && c.failure == nil {
-		failure.refusedWriters = []*opens.Handle{refused}
-	} else if refused != nil {
-		if failure.refusedWriters = c.failure.refusedWriters; failure.refusedWriters != nil && !slices.Contains(failure.refusedWriters, refused) {
-			failure.refusedWriters = append(failure.refusedWriters, refused)
-		}
-	}
-	c.failure = failure
 }
 
 // FinishRollback precedes an fsync through synced, and ends a failure that it has rolled back. An emptied file has no bytes to return to.

@@ -101,6 +101,9 @@ func (c *Copy) WithdrawnRecord() *oplog.Record { return c.withdrawn }
 // Failure returns nil unless the working copy may be half a save.
 func (c *Copy) Failure() *SaveFailure { return c.failure }
 
+// SetFailure keeps the working copy from being saved until it is replaced.
+func (c *Copy) SetFailure(failure *SaveFailure) { c.failure = failure }
+
 // OrphanSessionID identifies the saves that supersede each other in one recovery copy. It is "" before the first.
 func (c *Copy) OrphanSessionID() string { return c.orphanSessionID }
 

@@ -14,16 +14,7 @@ import (
 )
 
 // NoteRangeLock follows a byte-range lock through locker.
-func (j *Judge) NoteRangeLock(locker *opens.Handle) {
-	GetTrackedHandle(locker).rangeLockCount++
-	GetTrackedHandle(locker).access.NoteLock()
-}
-
-// HasLockedRange reports whether the handle has taken a byte-range lock, and its client has not emptied the file since.
-func (t *TrackedHandle) HasLockedRange() bool { return t.rangeLockCount > 0 && t.access.IsLocked() }
-
-// RangeLockCount returns the number of byte-range locks that the handle has requested since its open.
-func (t *TrackedHandle) RangeLockCount() uint64 { return t.rangeLockCount }
+func (j *Judge) NoteRangeLock(locker *opens.Handle) { GetTrackedHandle(locker).access.NoteLock() }
 
 // findWriter returns a write handle of client on the file that has the name key, or nil.
 func (j *Judge) findWriter(key namespace.Key, client filesystem.ClientID) *opens.Handle {

@@ -25,9 +25,8 @@ type TrackedHandle struct {
 	departures   []departure        // that the open may have overlapped
 	access       *provenance.Access // shared by one client's write handles on a node; nil for a version from the history
 
-	rangeLockCount uint64 // a client that has taken one through the handle does not cache its writes
-	usesLog        bool   // the client has written through the handle while it had the file's write-ahead log open
-	isCached       bool   // the kernel may serve reads, and none has arrived yet
+	usesLog  bool // the client has written through the handle while it had the file's write-ahead log open
+	isCached bool // the kernel may serve reads, and none has arrived yet
 	// hasUnconfirmedLoad says that the client has loaded an empty version, unless it writes through the handle.
 	hasUnconfirmedLoad bool
 	// cachedReads is set if the client has a cache, and is shared by its handles on a node as that cache is.

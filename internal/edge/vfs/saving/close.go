@@ -48,7 +48,6 @@ func (s *Saver) flushHandle(id filesystem.HandleID, isHeldByOpener func() bool) 
 		if writers := workingcopy.Get(closed.Node()).ListSavingWriters(); len(writers) > 0 && !slices.ContainsFunc(writers, isOwn) {
 			return nil // another handle's save is unfinished or has failed
 		}
-		s.flushes.IsolateRefusals(closed, true)
 		hasChanges := workingcopy.Get(closed.Node()).HasNewContent()
 		if isInherited && closed.IsCreator() && s.edits.IsCompanion(closed.Node().Key()) { // a child's close does not end the first save
 			defer func() { closed.SetCreator(true) }()
@@ -148,7 +147,6 @@ func (s *Saver) Fsync(id filesystem.HandleID) error {
 		if workingcopy.Get(synced.Node()).Failure() == nil && !records.IsWriteBarrier(synced) && s.flushes.IsSavedByOthers(synced.Node(), isOwn) {
 			return s.syncCheckpoint(synced.Node())
 		}
-		s.flushes.IsolateRefusals(synced, false)
 		return s.SaveThrough(synced, true)
 	})
 }

@@ -105,10 +105,7 @@ func getSaveProgress(n *nodes.Node) *saveProgress {
 // handleProgress has what earlier calls on a handle have made durable.
 type handleProgress struct {
 	durableMarkerPosition uint64
-	hasInheritedSave      bool   // the close by another process than the opener has saved changes
-	awaitsRollback        bool   // a write of a database connection has been refused, and its next change may undo that transaction
-	hasPartialTransaction bool   // the refused transaction has changed the file
-	changeLockCount       uint64 // the handle's number of byte-range locks at its last change
+	hasInheritedSave      bool // the close by another process than the opener has saved changes
 }
 
 func getHandleProgress(h *opens.Handle) *handleProgress {

@@ -56,44 +56,12 @@ func (s *Saver) ZeroRange(id filesystem.HandleID, offset, length uint64) error {
 	})
 }
 
-// sqliteHeader starts a SQLite database.
-const sqliteHeader = "SQLite format 3\x00"
-
-// RefuseWrite may block. It returns cause, for a write of length bytes at offset or a change of the size with a length of 0.
+// RefuseWrite returns cause, for a write of length bytes at offset or a change of the size with a length of 0.
 func (s *Saver) RefuseWrite(writer *opens.Handle, offset int64, length int, cause error) error {
-	if s.recoversFromFailedWrite(writer) {
-		return cause
-	}
-	if s.isDatabaseConnection(writer) {
-		detectMissingRollback(writer)
-		progress := getHandleProgress(writer)
-		progress.hasPartialTransaction = progress.changeLockCount == verdict.GetTrackedHandle(writer).RangeLockCount()
-		progress.awaitsRollback, length = true, 0 // it does not repeat the write
-	}
-	if !s.monitor.IsClosed() {
+	if !s.recoversFromFailedWrite(writer) {
 		s.flushes.RefuseWrite(writer, offset, length, cause)
 	}
 	return cause
-}
-
-// detectMissingRollback precedes a change or a refusal. SQLite rolls back before it requests another lock,
-// so a lock after a partial transaction shows that the database stays inconsistent.
-func detectMissingRollback(writer *opens.Handle) {
-	progress := getHandleProgress(writer)
-	if progress.awaitsRollback && progress.hasPartialTransaction && progress.changeLockCount != verdict.GetTrackedHandle(writer).RangeLockCount() {
-		progress.awaitsRollback = false
-		workingcopy.Get(writer.Node()).Failure().ClearRefusedWriters()
-	}
-}
-
-// isDatabaseConnection may block. It reports whether writer has locked a SQLite database, whose journal may be in its program's memory.
-func (s *Saver) isDatabaseConnection(writer *opens.Handle) bool {
-	if !verdict.GetTrackedHandle(writer).HasLockedRange() {
-		return false
-	}
-	header := make([]byte, len(sqliteHeader))
-	_, _ = s.readFile(writer.Node(), header, 0) // a failure leaves zeros
-	return string(header) == sqliteHeader
 }
 
 // RefuseBlockedUser implements filesystem.FileSystem.
@@ -184,13 +152,6 @@ func (s *Saver) checkChange(writer *opens.Handle, offset int64) error {
 func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition uint64) {
 	written := writer.Node()
 	working := workingcopy.Get(written)
-	detectMissingRollback(writer)
-	progress := getHandleProgress(writer)
-	progress.changeLockCount = verdict.GetTrackedHandle(writer).RangeLockCount()
-	if progress.awaitsRollback {
-		progress.awaitsRollback = false
-		working.EndOwnRefusal(writer)
-	}
 	if record := working.FlushRecord(); record != nil && !working.IsSaving() && !slices.Contains(working.FlushedWriters(), writer) &&
 		working.FlushState() != workingcopy.FlushUnfinished &&
 		(record.Draft.GetSize() > 0 || record.Mutation.GetUser().GetUid() != writer.UID()) {
@@ -200,7 +161,7 @@ func (s *Saver) beginChange(writer *opens.Handle, offset int64) (markerPosition 
 	s.flushes.NoteAppend(writer, offset)
 	// The opener's own close of a duplicate saves a change in place. A shell makes such closes while it fills an empty file.
 	if slices.Contains(working.FlushedWriters(), writer) &&
-		(progress.hasInheritedSave || working.IsRewritten() || !s.flushes.HasVersionToProtect(written)) {
+		(getHandleProgress(writer).hasInheritedSave || working.IsRewritten() || !s.flushes.HasVersionToProtect(written)) {
 		s.flushes.MarkFlushUnfinished(written)
 	}
 	return s.markers.StoreWriteMarkerAt(writer, offset)
