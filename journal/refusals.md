@@ -12,8 +12,6 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 | No unsaved change | Its `fsync` and `close` fail until it repeats the write. Any other change begins a failed save, which a whole rewrite ends. |
 | No change, after its user has emptied the file | It has half a save. |
 | Half a save, under a quota | The save fails. A truncation to the saved size and an `fsync` end the failure. |
-| A byte-range lock on a SQLite database without a journal file | The save fails until its next change, which is the rollback [unless another lock precedes it](bugs/quota-publishes-corrupt-database.md). |
-| Unsaved writes, and only other handles were refused | Its save succeeds, as it would have just before the refusal. The previous version becomes a visible copy, and the refused handles go on failing. |
 | Half a save, under a block | The name returns to its last version at once, and the handle keeps failing. |
 
 ## Options, compared by reasoning
@@ -25,10 +23,12 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 | Any `fsync` at the saved size ends the failure | It publishes an overwrite in place that was refused exactly at the former end. |
 | Let every pure append stay | A local program's incremental save of a PDF would leave half an update after the trailer. |
 | Let appends over SMB stay, since nothing shows `O_APPEND` there | Built first, and removed: it [published half of such a save](bugs/quota-publishes-partial-append.md) and reported success. |
-| Any locking program's next write ends the failure | Office programs lock their documents too, and the filer counts every caching SMB client as a locker. So it takes a real lock and SQLite's header. |
+| Any locking program's next write ends the failure | Office programs lock their documents too, and the filer counts every caching SMB client as a locker. |
+| The next change of a connection that has locked a SQLite database ends the failure | Built in 7e7761a2, narrowed in aa6a4e4f, and removed: it [made a corrupt database current](bugs/quota-publishes-corrupt-database.md). |
+| End the failure when the bytes equal a complete state | Safe, and not built. The last save is such a state, but unsynced transactions have left it. Their state needs transaction boundaries, which `locking_mode = EXCLUSIVE` hides, and the former bytes of each page. |
 | Only the write fails for every SQLite connection | With `journal_mode = OFF` nothing rolls back, and a malformed database would replace the last synced one. |
+| Another handle's save succeeds, and the previous version becomes a copy | Built in 7e7761a2, and removed: it [published half of the refused save](bugs/quota-publishes-half-through-other-handle.md). |
 | Undo the refused handle's writes when another handle saves | It needs each handle's ranges and former bytes, and the other handle may have read them. |
-| Let the close of the same program's other handle save | A program that gives up closes all its handles, which would publish its half. |
 | Make `Flush` fail for every abandoned handle | True, but a user who was blocked with nothing unsaved would have to reopen each document. |
 | Exempt a final flush record from withdrawal | The next flush overwrites that record before it is durable, so its failure would still take the append. Publishing the record at once needs one condition. |
 
@@ -40,5 +40,6 @@ A review showed three results: a `close` that succeeded and saved nothing, an ac
 
 ## What remains
 
-- SQLite with `journal_mode = OFF` cannot roll back, and one behind a caching SMB client learns of no refusal. Their close fails, and the file returns to its last `fsync`.
-- A handle that was opened after the refused one's last write fails once that is closed, because its open may have overtaken the release that discards the half.
+- A database without a journal file that is refused before it has grown cannot commit until all its writers have closed it.
+- One with `synchronous = OFF` as well [returns to its last save](bugs/quota-discards-unsynced-transactions.md) at the close, and its transactions are in a listed copy.
+- Half a save under a quota [fails the saves of the file's other handles](bugs/quota-fails-other-handle.md) too, since they share its bytes.
