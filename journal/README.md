@@ -151,6 +151,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [How a hub node finds out that its disk is old or empty](hub-disk-verification.md)
 - [Leaders follow demand, filers use the nearest region, and Raft calls overlap](regions.md)
 - [On a saturated hub node, leases go first at the processor, the bucket and the network](hub-knee.md)
+- [What an open costs the hub, and a slow hub node](hub-cost-of-an-open.md)
 
 ## Object store and recovery
 
