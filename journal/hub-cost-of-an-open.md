@@ -57,10 +57,11 @@ I had expected 12 to 15% from the three. Raft's messages share their calls and a
 
 ## Why owner files' entries were not merged
 
-- **There is no entry to merge them into.** Five of six write-opens use a lease that the office has kept, and send nothing but the owner file. Its deletion follows the close, and waiting for company would delay it.
+- **There is no entry to merge them into.** Five of six write-opens use a lease that the office has kept, and send nothing but the owner file. Its deletion follows the close, and waiting for another entry would delay it.
 - **The announcement is worth 3%,** by the last row, which omits it altogether. Another office could then answer "not found" for an owner file whose commit has returned.
   Announcing with the document's grant would save a sixth of that. Leaving the name announced while the lease is kept would cost every reader's probe for the owner file a round trip.
-OWNER
+- **A workload without any owner file saves 16%:** 12.4, 11.8 and 11.9 ms against 14.1, 14.4 and 14.3, side by side with the command above. At saturation the share should be larger, since applying entries
+  is 30% there and three quarters of them are owner files'. I did not measure that.
 
 What remains is flat. Reaching 2 ms takes several larger changes together, none of them tried:
 
@@ -70,3 +71,25 @@ What remains is flat. Reaching 2 ms takes several larger changes together, none 
 | Contents of a few hundred bytes travel in the commit, without a pack | Part of the 9% for packs and the 17% for gRPC | A new format of manifests |
 | A relay reads the feed from its node's own replica | 11 of 15 requests to leaders at 200 opens a second, but 2 of 9 at saturation | It needs the notices of commits, and a fallback for a replica that is absent or behind |
 | An entry that only announces, instead of a commit that is tried and reverted | Under the 3% above | |
+
+## A slow hub node still keeps its share
+
+I built a prototype on the handover that a stalled disk already causes, and did not keep it. A node counts as slow while its Raft calls to **all** peers take a mean of 10 ms more than their minimum, and tells them.
+It hands its groups to peers that have not been slow for 5 s. If none of its peers has been, it also reports itself as degraded, so that filers move their control connections.
+In a general overload every node should be slow, and nothing should move.
+
+`morning-peak --offices 9 --opens 1200 --duration 30s --mean-size 80kB --users 20 --seed 61`. From the end of seeding, a slow node was stopped for 35 to 105 ms and then ran for 15 to 45 ms, which leaves it 30% of the time. Three runs each:
+
+| Slow nodes of three | What moves | p99 open wait, ms | Median first open, ms | Changes of leader | Moved connections |
+|---|---|---|---|---|---|
+| None | Both | 427, 427, 426 | 117, 118, 115 | **27**, 0, 0 | **9**, 0, 0 |
+| One | Nothing, as released | 451, 447, 434 | 151, 150, 136 | 0 | 0 |
+| One | Leaders | 448, 450, 458 | 141, 135, 130 | 28, 18, 21 | 0 |
+| One | Both | 431, 441, 432 | 137, 140, 126 | 45, 18, 12 | 3, 3, 2 |
+| All | Nothing, as released | 655, 577, 611 | 253, 221, 244 | 0 | 0 |
+| All | Both | 691, 588, 604 | 286, 227, 221 | **12, 11, 14** | 0 |
+
+No run had a violation. Such a node costs only about 20 ms at p99 and 30 ms for a typical first open, and the prototype wins back half of that at best. Six changes of leader would have sufficed, so the groups went back and forth.
+It also moved groups when all nodes were slow, and once moved every office when none was. That is the behavior that [collapsed 200 offices](full-size-peak.md#two-hundred-offices), for a gain of 10 ms.
+
+This load leaves the slow node enough time for its work. A node that is slow **and saturated**, like the one behind the waits of 1 to 20 s, was not reproduced, and its downloads would not move with the control connections.
