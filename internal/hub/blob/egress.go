@@ -30,9 +30,6 @@ const (
 	minEgressGrantBytes = 4 << 10
 	// The waiter that has waited longest receives one of every oldestShareDivisor grants, whatever its class.
 	oldestShareDivisor = 16
-	// A stream ranks as if it had started later by the time of its size at rankingRate. So a small file overtakes the batches
-	// of large ones, but no batch is overtaken for long.
-	rankingRate = 256 << 10
 )
 
 // egressLimiter keeps the queue of a saturated network interface in this process, where only downloads wait, and the awaited
@@ -52,7 +49,6 @@ type egressLimiter struct {
 
 type egressWaiter struct {
 	*caller
-	rankTime time.Time
 	maxBytes int
 	grant    chan int
 }
@@ -67,14 +63,13 @@ func newEgressLimiter(measureDelay func() (time.Duration, bool)) *egressLimiter 
 	return l
 }
 
-// acquireBytes returns how many of maxBytes origin may send now, which is 0 only if maxBytes is. totalBytes is the size of
-// its whole response. While it waits, it calls sendHeartbeat as runWithHeartbeat does.
-func (l *egressLimiter) acquireBytes(ctx context.Context, origin *caller, maxBytes, totalBytes int, sendHeartbeat func() error) (byteCount int, err error) {
+// acquireBytes returns how many of maxBytes origin may send now, which is 0 only if maxBytes is. While it waits, it calls
+// sendHeartbeat as runWithHeartbeat does.
+func (l *egressLimiter) acquireBytes(ctx context.Context, origin *caller, maxBytes int, sendHeartbeat func() error) (byteCount int, err error) {
 	if maxBytes == 0 {
 		return 0, nil
 	}
-	rankTime := origin.startTime.Add(time.Duration(totalBytes) * (time.Second / rankingRate))
-	waiter := &egressWaiter{caller: origin, rankTime: rankTime, maxBytes: maxBytes, grant: make(chan int, 1)}
+	waiter := &egressWaiter{caller: origin, maxBytes: maxBytes, grant: make(chan int, 1)}
 	l.update(func() { l.waiters = append(l.waiters, waiter) })
 	for interval := firstHeartbeatDelay; err == nil; interval = heartbeatInterval {
 		select {
@@ -126,14 +121,14 @@ func (l *egressLimiter) update(change func()) {
 	}
 }
 
-// removeNextWaiterLocked prefers awaited streams, and then the earliest rankTime, so that they finish one after another.
+// removeNextWaiterLocked prefers awaited streams, and then the oldest, so that they finish one after another.
 func (l *egressLimiter) removeNextWaiterLocked() *egressWaiter {
 	bestIndex := 0
 	if l.grantCount++; l.grantCount%oldestShareDivisor != 0 {
 		for index, waiter := range l.waiters {
 			best := l.waiters[bestIndex]
 			if isBackground, isBestBackground := waiter.isBackground.Load(), best.isBackground.Load(); isBestBackground && !isBackground ||
-				isBackground == isBestBackground && waiter.rankTime.Before(best.rankTime) {
+				isBackground == isBestBackground && waiter.startTime.Before(best.startTime) {
 				bestIndex = index
 			}
 		}

@@ -49,8 +49,8 @@ func (n *modelNetwork) change(apply func()) {
 func (n *modelNetwork) send(ctx context.Context, isBackground bool, totalBytes int, sentBytes *atomic.Int64) {
 	origin := &caller{startTime: time.Now()}
 	origin.isBackground.Store(isBackground)
-	for responseBytes := min(totalBytes, 1<<20); totalBytes > 0 && ctx.Err() == nil; {
-		byteCount, _ := n.acquireBytes(ctx, origin, totalBytes, responseBytes, func() error { return nil })
+	for totalBytes > 0 && ctx.Err() == nil {
+		byteCount, _ := n.acquireBytes(ctx, origin, totalBytes, func() error { return nil })
 		n.change(func() {
 			queue := max(0, time.Until(n.idleTime)) + time.Duration(float64(byteCount)/n.rate*float64(time.Second))
 			n.idleTime, n.maxQueue = time.Now().Add(queue), max(n.maxQueue, queue)
@@ -120,21 +120,6 @@ func TestBackgroundDownloadsGetWhatAwaitedOnesLeave(t *testing.T) {
 	})
 }
 
-func TestSmallDownloadOvertakesLargeOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newModelNetwork(2e6)
-		var streams sync.WaitGroup
-		defer streams.Wait()
-		for range 10 {
-			streams.Go(func() { n.send(t.Context(), false, 1<<20, new(atomic.Int64)) })
-		}
-		time.Sleep(time.Second)
-		startTime := time.Now()
-		n.send(t.Context(), false, 100e3, new(atomic.Int64))
-		require.Less(t, time.Since(startTime), 300*time.Millisecond)
-	})
-}
-
 func TestDelayOfAnotherCauseDoesNotStopDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const linkRate = 20e6
@@ -162,7 +147,7 @@ func TestStreamThatWaitsForTheNetworkSendsHeartbeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, heartbeatCount := time.Now(), 0
 		limiter := newEgressLimiter(func() (time.Duration, bool) { return max(0, time.Second-time.Since(startTime)), true })
-		_, err := limiter.acquireBytes(t.Context(), &caller{}, 1, 1, func() error { heartbeatCount++; return nil })
+		_, err := limiter.acquireBytes(t.Context(), &caller{}, 1, func() error { heartbeatCount++; return nil })
 		require.NoError(t, err)
 		require.Equal(t, 2, heartbeatCount)
 	})

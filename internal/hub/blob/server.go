@@ -185,7 +185,7 @@ func (s *Server) readChunks(stream api.Blob_ReadChunksServer) error {
 	}
 	defer bufferpool.Put(message) // Send has copied each frame
 	acquireBytes := func(maxBytes int) (int, error) {
-		return s.egress.acquireBytes(stream.Context(), origin, maxBytes, len(message), sendHeartbeat)
+		return s.egress.acquireBytes(stream.Context(), origin, maxBytes, sendHeartbeat)
 	}
 	if sender := s.options.Datagrams.NewSender(request.Datagrams, message); sender != nil {
 		return (&datagramStream{stream: stream, requests: requests, sender: sender, acquireBytes: acquireBytes}).run(request)
@@ -235,7 +235,7 @@ func (s *Server) ReadPadding(ctx context.Context, request *api.ReadPaddingReques
 	origin := s.newCaller(ctx)
 	origin.isBackground.Store(true)
 	for remainingBytes := int(request.ByteCount); remainingBytes > 0; {
-		byteCount, err := s.egress.acquireBytes(ctx, origin, remainingBytes, len(padding), func() error { return nil })
+		byteCount, err := s.egress.acquireBytes(ctx, origin, remainingBytes, func() error { return nil })
 		if err != nil {
 			return nil, err
 		}

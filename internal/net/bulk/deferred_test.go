@@ -84,12 +84,11 @@ func TestPromotionRepeatsTheGrantWithoutAHeartbeat(t *testing.T) {
 	})
 }
 
-func TestDownloadsThatWaitAtTheHubDoNotFillTheWindowOfFarMoreUrgentOnes(t *testing.T) {
+func TestPaddingThatWaitsAtTheHubDoesNotFillTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScheduler(time.Now())
-		s.isDownlink = true
 		takeGrants := func(class packstore.Class, totalBytes int) (grantedBytes int) {
-			f := s.addFlow(fixPriority(class, uint64(totalBytes)))
+			f := s.addFlow(fixPriority(class, 0))
 			f.restart(totalBytes)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
@@ -98,9 +97,7 @@ func TestDownloadsThatWaitAtTheHubDoNotFillTheWindowOfFarMoreUrgentOnes(t *testi
 			}
 			return grantedBytes
 		}
-		require.InEpsilon(t, s.pacer.computeWindow(), takeGrants(classPadding, 100<<20), 0.1)
-		require.InEpsilon(t, s.pacer.computeWindow(), takeGrants(packstore.ClassAwaited, 100<<20), 0.1)
-		require.Zero(t, takeGrants(packstore.ClassAwaited, 50<<20))
+		require.Less(t, takeGrants(classPadding, 100<<20), 5<<20)
 		require.Equal(t, unlimitedGrant, takeGrants(packstore.ClassAwaited, 1<<20))
 	})
 }

@@ -30,9 +30,7 @@ const (
 	preloadTime = 150 * time.Millisecond
 	// Priorities of one class are equivalent if they differ by less than equivalentBytes.
 	equivalentBytes = 64 << 10
-	// Those whose remainders differ by farPriorityRatio are as far apart as two classes.
-	farPriorityRatio = 4
-	unlimitedGrant   = math.MaxInt32
+	unlimitedGrant  = math.MaxInt32
 )
 
 // scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
@@ -146,12 +144,6 @@ func (f *flow) isPrefetch() bool {
 	return f.scheduler.isDownlink && f.priority.Class == packstore.ClassPrefetch
 }
 
-// isFarBefore is called with the mutex held.
-func (f *flow) isFarBefore(other *flow) bool {
-	return f.priority.IsBefore(other.priority) &&
-		(f.priority.Class != other.priority.Class || f.priority.RemainingBytes+equivalentBytes < other.priority.RemainingBytes/farPriorityRatio)
-}
-
 // needsGrant is called with the mutex held.
 func (f *flow) needsGrant() bool { return f.grantedBytes < f.totalBytes }
 
@@ -183,31 +175,16 @@ func (s *scheduler) update(change func()) {
 		return f.needsGrant() && !f.isDeferred && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
 			(!f.isPrefetch() && f.priority.Class != classPadding || s.throttle.allowsGrant(now))
 	}
-	var mostUrgent *flow
+	freeWindowBytes := s.pacer.computeWindow()
+	// The hub may queue padding too, but its calls have no heartbeats that would defer them.
+	isPaddingIgnored := slices.ContainsFunc(s.flows, func(f *flow) bool { return f.needsGrant() && f.priority.Class != classPadding })
 	for _, f := range s.flows {
+		if !f.isDeferred && (!isPaddingIgnored || f.priority.Class != classPadding) {
+			freeWindowBytes -= f.grantedBytes - f.deliveredBytes
+		}
 		if s.tokenBytes > 0 && f.needsGrant() {
 			f.priority = f.getPriority()
 		}
-		if isEligible(f) && (mostUrgent == nil || f.priority.IsBefore(mostUrgent.priority)) {
-			mostUrgent = f
-		}
-	}
-	// The hub may be holding back far less urgent downloads, so they cannot fill the window of the most urgent.
-	isUrgent := func(f *flow) bool { return !s.isDownlink || mostUrgent == nil || !mostUrgent.isFarBefore(f) }
-	freeWindowBytes := s.pacer.computeWindow()
-	freeUrgentBytes := freeWindowBytes
-	occupyWindow := func(f *flow, byteCount int) {
-		if freeWindowBytes -= byteCount; isUrgent(f) {
-			freeUrgentBytes -= byteCount
-		}
-	}
-	for _, f := range s.flows {
-		if !f.isDeferred {
-			occupyWindow(f, f.grantedBytes-f.deliveredBytes)
-		}
-	}
-	canBeGranted := func(f *flow) bool {
-		return isEligible(f) && (freeWindowBytes > 0 || freeUrgentBytes > 0 && isUrgent(f))
 	}
 	defer func(grantCount int) {
 		if s.isDownlink && s.grantCount > grantCount {
@@ -215,7 +192,7 @@ func (s *scheduler) update(change func()) {
 		}
 	}(s.grantCount)
 	for slices.ContainsFunc(s.flows, isEligible) {
-		if !slices.ContainsFunc(s.flows, canBeGranted) {
+		if freeWindowBytes <= 0 {
 			s.usage.isWindowLimited = true
 			return
 		}
@@ -223,11 +200,11 @@ func (s *scheduler) update(change func()) {
 			s.timer.Reset(time.Duration((1 - s.tokenBytes) / rate * float64(time.Second)))
 			return
 		}
-		f := s.selectFlowLocked(canBeGranted)
+		f := s.selectFlowLocked(isEligible)
 		byteCount := min(quantumBytes, f.totalBytes-f.grantedBytes)
 		f.grantedBytes += byteCount
 		s.throttle.recordGrant(s.pacer, f.isPrefetch(), now)
-		occupyWindow(f, byteCount)
+		freeWindowBytes -= byteCount
 		s.chargeLocked(byteCount)
 		channel.Notify(f.wakeup)
 	}
