@@ -44,17 +44,17 @@ A leader could wait longer after another node has been lost and has returned. Th
 
 ## Real failures
 
-Seconds from the fault until a write-open that needs the failed party gets `EROFS`, at 100 ms with three hub nodes. The phase of the heartbeats adds up to 1 s. One run before, two after.
+Seconds from the fault until a write-open that needs the failed party gets `EROFS`, at 100 ms with three hub nodes. The phase of the heartbeats adds up to 1 s. One run before, three after.
 
 | Fault | In the office: before | After | In another office: before | After |
 |---|---|---|---|---|
-| The link drops all packets | 4.2 | 4.9, 4.3 | 2.3 | 3.0, 2.5 |
-| It drops those from the hub | 4.6 | 4.2, 4.9 | 6.7 | 6.3, 6.9 |
-| Both filers freeze | | | 3.0 | 3.0, 2.5 |
-| Both filers are killed | | | 3.0 | 3.0, 2.5 |
+| The link drops all packets | 4.2 | 4.9, 4.3, 4.5 | 2.3 | 3.0, 2.5, 2.7 |
+| It drops those from the hub | 4.6 | 4.2, 4.9, 4.7 | 6.7 | 6.3, 6.9, 6.7 |
+| Both filers freeze | | | 3.0 | 3.0, 2.5, 2.5 |
+| Both filers are killed | | | 3.0 | 3.0, 2.5, 2.7 |
 | Two hub nodes freeze | 4.1 to 4.9 | 4.1 to 5.0 | | |
-| Two hub nodes are killed | 4.4, 4.7 | 4.4 to 4.8 | | |
-| One hub node freezes; the open succeeds | 0.8 | 0.7, 1.6 | | |
+| Two hub nodes are killed | 4.4, 4.7 | 4.4 to 5.0 | | |
+| One hub node freezes; the open succeeds | 0.8 | 0.7, 1.6, 0.8 | | |
 
 **Costs.** A shard that has no leader although its nodes run, as with two empty disks, refuses opens after 30 s instead of 5. So does a primary that is both late and cut off alone.
 A standby whose primary is late sends one more request a second.
@@ -77,7 +77,7 @@ A handover takes about 1 s longer, and a primary that gets a third of a core nev
 ## A bound on admitted calls: not built
 
 Without any CPU limit, 2,500 simultaneous edits of 5 kB took 39 and 88 s, and after a starvation up to 2,390 reads failed with `EHOSTUNREACH`. I blamed the unbounded calls and their polling.
-The profile showed the scheduler of transfers instead, which reads every priority at each update. In a build that reads them less often, the burst took 3.8 and 5.5 s.
+The profile showed [the scheduler of transfers](bugs/many-downloads-stall-each-other.md) instead. With that fixed, as from the third row above, the burst took 3.8 and 5.5 s.
 
 Any gate lets recalls and idle timers overtake a close or the next step of a save. That may explain the 78 wrong refusals of the [earlier gate](overload-refusals.md).
 A fixed count also lets calls that wait for a large upload block all others, and the calls that would end their wait. The kernel's number of threads is still the only bound.

@@ -31,6 +31,10 @@ const (
 	// Priorities of one class are equivalent if they differ by less than equivalentBytes.
 	equivalentBytes = 64 << 10
 	unlimitedGrant  = math.MaxInt32
+	// Each update reads the priorities of up to maxPromptFlowCount flows. Each further flow adds priorityAgePerFlow to the time
+	// between two readings, because every flow causes several updates, and their cost would otherwise be quadratic.
+	maxPromptFlowCount = 64
+	priorityAgePerFlow = 20 * time.Microsecond
 )
 
 // scheduler grants the bytes of one direction of the link to flows, in priority order, at its pacer's rate.
@@ -40,18 +44,19 @@ type scheduler struct {
 	// The pacer's values as of the last probe, for callers that must not wait for the mutex.
 	publishedCapacity, publishedRoundTrip atomic.Int64
 
-	mutex      sync.Mutex // guards the fields below and the counters of every flow
-	flows      []*flow    // oldest first
-	grantCount int
-	lastFlow   *flow // that was granted for its priority
-	pacer      *pacer
-	throttle   prefetchThrottle
-	usage      linkUsage
-	tokenBytes float64 // negative after a grant that exceeded them
-	tokenTime  time.Duration
-	timer      *time.Timer
-	limit      float64                  // on the rate
-	classBytes [classPadding + 1]uint64 // delivered
+	mutex        sync.Mutex // guards the fields below and the counters of every flow
+	flows        []*flow    // oldest first
+	grantCount   int
+	lastFlow     *flow // that was granted for its priority
+	pacer        *pacer
+	throttle     prefetchThrottle
+	usage        linkUsage
+	tokenBytes   float64 // negative after a grant that exceeded them
+	tokenTime    time.Duration
+	priorityTime time.Duration // when the priorities were last read
+	timer        *time.Timer
+	limit        float64                  // on the rate
+	classBytes   [classPadding + 1]uint64 // delivered
 }
 
 func newScheduler(startTime time.Time) *scheduler {
@@ -154,7 +159,7 @@ func (f *flow) isInWindow() bool {
 }
 
 func (s *scheduler) addFlow(getPriority packstore.PriorityFunc) *flow {
-	f := &flow{scheduler: s, getPriority: getPriority, wakeup: make(chan struct{}, 1)}
+	f := &flow{scheduler: s, getPriority: getPriority, priority: getPriority(), wakeup: make(chan struct{}, 1)}
 	s.update(func() { s.flows = append(s.flows, f) })
 	return f
 }
@@ -175,6 +180,10 @@ func (s *scheduler) update(change func()) {
 		return f.needsGrant() && !f.isDeferred && f.grantedBytes-f.takenBytes < maxUntakenQuanta*quantumBytes && f.isInWindow() &&
 			(!f.isPrefetch() && f.priority.Class != classPadding || s.throttle.allowsGrant(now))
 	}
+	readsPriorities := s.tokenBytes > 0 && now-s.priorityTime >= time.Duration(len(s.flows)-maxPromptFlowCount)*priorityAgePerFlow
+	if readsPriorities {
+		s.priorityTime = now
+	}
 	freeWindowBytes := s.pacer.computeWindow()
 	// The hub may queue padding too, but its calls have no heartbeats that would defer them.
 	isPaddingIgnored := slices.ContainsFunc(s.flows, func(f *flow) bool { return f.needsGrant() && f.priority.Class != classPadding })
@@ -182,7 +191,7 @@ func (s *scheduler) update(change func()) {
 		if !f.isDeferred && (!isPaddingIgnored || f.priority.Class != classPadding) {
 			freeWindowBytes -= f.grantedBytes - f.deliveredBytes
 		}
-		if s.tokenBytes > 0 && f.needsGrant() {
+		if readsPriorities && f.needsGrant() {
 			f.priority = f.getPriority()
 		}
 	}
