@@ -150,7 +150,8 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Adding and removing hub nodes](hub-membership.md)
 - [How a hub node finds out that its disk is old or empty](hub-disk-verification.md)
 - [Leaders follow demand, filers use the nearest region, and Raft calls overlap](regions.md)
-- [On a saturated hub node, leases go first at the processor, the bucket and the network](hub-knee.md)
+- [On a saturated hub node, leases go first at the processor, the bucket and the network](hub-knee.md) †
+- [A hub node pauses its downloads while its network has a queue](hub-egress.md)
 - [What an open costs the hub, and a slow hub node](hub-cost-of-an-open.md)
 
 ## Object store and recovery
@@ -263,3 +264,4 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 | [ten-minute-peak](ten-minute-peak.md) | The figures of forty offices | [full-size-peak](full-size-peak.md) |
 | [awaited-downloads](awaited-downloads.md) | Downloading a file's end twice | [datagram-downloads](datagram-downloads.md) |
 | [failure-detection](failure-detection.md) | The table for hub nodes 80 ms apart | [regions](regions.md) |
+| [hub-knee](hub-knee.md) | The limit on a node's downloads | [hub-egress](hub-egress.md) |
