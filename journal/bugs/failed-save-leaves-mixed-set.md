@@ -9,6 +9,8 @@
 **Fix, in part.** The failure is recorded for the document, and the uncommitted members wait for their user's next save: for 2 minutes, or up to an hour while that user has a member open. Other offices read the previous set meanwhile.
 This extends the 10 quiet seconds, so whatever ends those ends it too, and the repetition gets a new deadline. Afterwards the members commit. In bbafa3db they went to a copy instead, which [discarded other changes](failed-save-diverts-later-changes.md).
 
+An independent test found that `restore` of such a set polled for its commit, and failed after a minute. It now ends the wait as `revert` does (`restore_fails_after_failed_member`).
+
 **Why the rest stays open.** When the wait ends, the filer must commit the members or withhold them, and each answer is wrong for a history with the same calls.
 
 | Calls | Needs a commit | Needs the previous set |

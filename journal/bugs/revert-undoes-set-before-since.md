@@ -9,6 +9,8 @@
 **Fix.** For the first commit of each set in the period, the revert reads the save times. If all precede the period, it leaves that commit. If each member has equally many earlier versions and a later one, it returns to the last earlier ones.
 In any other case the period may begin within a save, so the whole commit is undone. A save that stays is listed, because a time that was copied from `activity` is a commit time, and may be meant to include it.
 
+A second independent test reverted only the member that preceded the start time, and the rest of its save stayed. The scope is now widened to the whole set first (`revert_of_early_member_keeps_save`).
+
 | Option, rejected without a trial | Why |
 |---|---|
 | Select all rows by save time | A time between two members would mix the set, and a slow clock in an office would hide damage. |

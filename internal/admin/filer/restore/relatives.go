@@ -159,6 +159,8 @@ func (r *restoration) waitForCommits(directory *share.Location, relatives map[st
 			return directory.WrapError(fmt.Errorf("%q and %q may belong together, and their saves are not committed after %s; repeat the command later",
 				pending[0], pending[1], commitTimeout))
 		}
+		// This ends the set's wait for the repetition of a failed save. The next iteration checks the outcome.
+		_, _ = r.view.FileSystem.WaitCommittedBeneath(r.view.FsCaller, directory.Attributes.Node, pending[0], time.Second)
 	}
 	return r.view.Ctx.Err()
 }

@@ -64,18 +64,29 @@ type revertPlan struct {
 	lastOtherSaves map[string]*api.Activity
 }
 
+func newRevertPlan(view *share.View, request admin.RevertRequest, s scope) *revertPlan {
+	return &revertPlan{
+		view: view, user: request.User, startTime: share.ConvertStartTime(request.Since), scope: s,
+		isPlanned: map[rowKey]bool{}, users: map[userKey]bool{}, namesByKey: map[namespace.Key]*revertedName{}, setsByKey: map[namespace.Key]*revertedSet{},
+		directories: map[string]revertedDirectory{}, otherDirectoryChanges: map[string][]*api.Activity{}, lastOtherSaves: map[string]*api.Activity{},
+	}
+}
+
 // readPlan widens s to the whole file sets that it has members of. directoryChanges are those of all users.
 func readPlan(view *share.View, reader *history.Reader, request admin.RevertRequest, s scope, directoryChanges []*api.Activity) (p *revertPlan, err error) {
 	for isWidened := true; isWidened && err == nil; {
-		p = &revertPlan{
-			view: view, user: request.User, startTime: share.ConvertStartTime(request.Since), scope: s,
-			isPlanned: map[rowKey]bool{}, users: map[userKey]bool{}, namesByKey: map[namespace.Key]*revertedName{}, setsByKey: map[namespace.Key]*revertedSet{},
-			directories: map[string]revertedDirectory{}, otherDirectoryChanges: map[string][]*api.Activity{}, lastOtherSaves: map[string]*api.Activity{},
+		p = newRevertPlan(view, request, s)
+		if err = p.readRows(); err != nil {
+			break
 		}
-		if err = p.readRows(); err == nil {
-			err = p.excludeEarlySaves(reader)
+		unfiltered := newRevertPlan(view, request, s)
+		unfiltered.rows, unfiltered.isPlanned, unfiltered.users = slices.Clone(p.rows), p.isPlanned, p.users
+		if isWidened, err = false, p.excludeEarlySaves(reader); err == nil && len(p.earlyRows) > 0 {
+			// The rest of such a save may be outside s, and within the period.
+			unfiltered.groupRows()
+			isWidened, err = unfiltered.readOtherChanges()
 		}
-		if err == nil {
+		if err == nil && !isWidened {
 			p.groupRows()
 			isWidened, err = p.readOtherChanges()
 		}
