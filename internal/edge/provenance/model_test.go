@@ -21,8 +21,9 @@ const (
 
 // modelClient is a client of one of two users. Each user has an office.
 type modelClient struct {
-	user int
-	id   ClientID
+	user    int
+	id      ClientID
+	isLocal bool
 }
 
 // modelContent is a file or a buffer. The model follows one edit at a time, chosen among all saves.
@@ -85,7 +86,7 @@ func (s *modelState) describe(index int, content modelContent) Version {
 	}
 	isOwn := s.cast[content.author].user == s.cast[index].user
 	return Version{ID: content.id, ContentID: content.id, Size: modelFileSize, IsBlind: content.isBlind, IsOwn: isOwn, IsFromOutage: content.isFromOutage && !isOwn,
-		IsReadLocally: index%2 == 0}
+		IsReadLocally: s.cast[index].isLocal}
 }
 
 // acquireLease also describes a save of the client that has begun at start.
@@ -392,8 +393,9 @@ func (s *modelState) listSteps() (steps []string) {
 
 func TestModel(t *testing.T) {
 	for name, cast := range map[string]*[modelClientCount]modelClient{
-		"one account on two computers": {{0, 1}, {0, 2}, {1, 1}},
-		"unknown processes":            {{0, 0}, {0, 0}, {1, 1}},
+		"one account on two computers": {{0, 1, false}, {0, 2, false}, {1, 1, false}},
+		"local processes":              {{0, 1, true}, {0, 2, false}, {1, 1, true}},
+		"unknown processes":            {{0, 0, true}, {0, 0, false}, {1, 1, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

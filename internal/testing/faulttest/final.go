@@ -117,6 +117,8 @@ func (w Workload) RecordFinalState(ctx context.Context, officeName, mount string
 	if err != nil {
 		return err
 	}
+	// The copy of a discarded deletion must not count as having kept a save.
+	conflicts = slices.DeleteFunc(conflicts, func(conflict admin.Conflict) bool { return conflict.Cause == "deletion" })
 	movedSaves, err := listMovedSaves(mount, conflicts)
 	if err != nil {
 		return err
@@ -214,8 +216,7 @@ func readFinalState(mount string, final *history.Final, conflicts []admin.Confli
 	final.Head = *head
 	entries, err := os.ReadDir(filepath.Join(mount, filepath.Dir(final.Path)))
 	conflicts = slices.DeleteFunc(slices.Clone(conflicts), func(conflict admin.Conflict) bool {
-		// A branch has deleted a resolved member of its set's copy. The copy of a discarded deletion keeps no save.
-		return conflict.OriginalPath != final.Path || conflict.IsResolved || conflict.Cause == "deletion"
+		return conflict.OriginalPath != final.Path || conflict.IsResolved // a branch has deleted this member of its set's copy
 	})
 	results := readConcurrently(len(conflicts), func(index int) (*history.Content, *history.Label, error) {
 		return readDocument(final.Document, filepath.Join(mount, conflicts[index].CopyPath))
