@@ -8,4 +8,6 @@
 
 **Fix.** It also compares it with the two roots of a document directory's copy.
 
-**Test.** `resolve_refuses_geodatabase_copy`.
+A second independent test found that the original's directory then bypassed the check against the last list, so the command discarded a later copy that no list had shown. That path now checks what was listed for each member.
+
+**Test.** `resolve_refuses_geodatabase_copy` and `resolve_of_geodatabase_discards_unlisted_copy`.

@@ -70,8 +70,12 @@ func (r *Resolver) ResolveConflict(request admin.ResolveRequest) (admin.ResolveR
 	if request.Revision == "" {
 		request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, conflicts[index].ID})
 	}
-	if original := conflicts[index].OriginalPath; request.Revision == "" && share.IsSamePath(original, target.Path) { // the list may have shown an earlier conflict
-		request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, namespace.FoldName(original)})
+	_, originalRoot := findTreeRoots(members)
+	isOriginalRoot := originalRoot != "" && share.IsSamePath(originalRoot, target.Path)
+	for memberIndex, member := range conflicts { // the list may have shown an earlier conflict
+		if request.Revision == "" && (isOriginalRoot || memberIndex == index && share.IsSamePath(member.OriginalPath, target.Path)) {
+			request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, namespace.FoldName(member.OriginalPath)})
+		}
 	}
 	if request.Revision != "" && request.Revision != conflicts[index].Revision {
 		return admin.ResolveResponse{}, target.WrapError(errConflictChanged)
