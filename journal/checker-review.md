@@ -453,3 +453,15 @@ These are narrower than at c23f99d5:
 - A call that needs the commit of a shared model is refused after 8 s, and a shared log cannot be changed through a mapping once a second office has written it.
 - The alert counts changes once the link has committed them.
 - Other offices read a file set's save 10 s later than before, and an outage in that time keeps it from them.
+
+## The undone fixes for quotas, and three earlier changes
+
+A model-run review. The model had written none of the changes, and nobody has reviewed its own.
+
+| Change | Verdict |
+|---|---|
+| 9adc02f5 replaces three tests of a quota's refusals with `TestLaterWriteDoesNotPublishARefusedSave` | The cases that expected a successful save went with their mechanism. Those in which a later write must publish nothing are covered. **Three cases had been lost:** another handle of the same client, one that was refused too, and an open that overtakes the release. So had the check for visible copies. `TestRefusalFailsTheSavesOfOtherHandles` has them, and passes. |
+| `TestSavesInARemovedDirectoryOfAnOutageReachTheHistory` (37639bc5) | **Weaker, as the product and [its rules](../docs/rules.md) are:** the remover's own saves reach no history. That case had been deleted. It is back, and requires an empty history and a directory that stays removed. |
+| `checkDroppable` (37639bc5) | **Weaker than the new rule needs.** It admitted any record in any unsent directory, and a directory whose records stay. It now requires that a directory goes with all its records, and that its saves are one user's. It cannot tell whether that user is the remover, which the previous row's test covers. |
+| The repeated lookup in `TestDomainUsers` (6022c251) | **Weaker than its comment said,** since it repeated a lookup after any failure. It now does so only after the timeout of 1 s. |
+| The tests of `multiraft` (32f8d1c4) and of the verification of small files (2946db9c) | Only additions. |

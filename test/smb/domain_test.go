@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,12 +58,13 @@ kdc = 192.0.2.1
 }
 `
 
-// requireUserName repeats a lookup that has timed out, as a filer does. The first name that it gets must be expected.
+// requireUserName repeats a lookup that has timed out, as a filer does. The first other result must be expected.
 func requireUserName(t *testing.T, server *smb.Server, uid uint32, expected string) {
 	var name string
 	harness.WaitUntil(t, "winbind answers", func() bool {
+		startTime := time.Now()
 		name = server.FindUserName(uid)
-		return name != ""
+		return name != "" || time.Since(startTime) < time.Second // the timeout of a lookup
 	})
 	require.Equal(t, expected, name)
 }

@@ -1,6 +1,8 @@
 package oplog
 
 import (
+	"slices"
+
 	"leasefs/internal/core/invariants"
 )
 
@@ -17,10 +19,31 @@ func checkCommitted(prefix *Group) {
 	}
 }
 
-// checkDroppable precedes the removal of record by a rewrite.
-func (c checker) checkDroppable(record *Record) {
-	if invariants.Enabled && c.log.GetNewDirectory(record.Key().DirectoryID) == nil && c.log.GetNewDirectory(record.Mutation.GetInode().GetFileId()) == nil {
-		invariants.Failf("a rewrite drops the record of %q, which is neither that of an unsent directory nor in one", record.Key())
+// checkDroppable precedes rewrites. They may drop only an unsent directory with all its records, whose saves one user has made.
+func (c checker) checkDroppable(rewrites []Rewrite) {
+	if !invariants.Enabled {
+		return
+	}
+	isDropped, authorUIDs := map[*Record]bool{}, map[uint32]bool{}
+	for _, rewrite := range rewrites {
+		if rewrite.Mutation == nil {
+			isDropped[rewrite.Record] = true
+		}
+	}
+	for record := range isDropped {
+		fileID := record.Mutation.GetInode().GetFileId()
+		if !isDropped[c.log.GetNewDirectory(record.Key().DirectoryID)] && !isDropped[c.log.GetNewDirectory(fileID)] {
+			invariants.Failf("a rewrite drops the record of %q, which is neither that of a dropped directory nor in one", record.Key())
+		}
+		if slices.ContainsFunc(c.log.ListRecordsIn(fileID), func(inside *Record) bool { return !isDropped[inside] }) {
+			invariants.Failf("a rewrite drops the directory %q, but not all records in it", record.Key())
+		}
+		if record.Draft != nil && !record.isDetached() {
+			authorUIDs[record.Mutation.GetUser().GetUid()] = true
+		}
+	}
+	if len(authorUIDs) > 1 {
+		invariants.Failf("a rewrite drops the saves of %d users", len(authorUIDs))
 	}
 }
 

@@ -36,11 +36,10 @@ func (l *Log) ApplyRewrites(rewrites []Rewrite) (position uint64) {
 	slices.SortFunc(rewrites, func(a, b Rewrite) int {
 		return cmp.Compare(a.Record.Mutation.GetSequence(), b.Record.Mutation.GetSequence())
 	})
+	checker{l}.checkDroppable(rewrites)
 	for _, rewrite := range rewrites {
 		if rewrite.Mutation != nil {
 			l.removeFromNameIndex(rewrite.Record)
-		} else {
-			checker{l}.checkDroppable(rewrite.Record)
 		}
 	}
 	writes := l.rewriteReferences(rewrites)

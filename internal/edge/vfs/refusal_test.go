@@ -217,6 +217,50 @@ func TestNewConnectionRecoversItsDatabaseAfterAFailover(t *testing.T) {
 	})
 }
 
+func TestRefusalFailsTheSavesOfOtherHandles(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		otherUID                             uint32
+		isSynced, isRefusedToo, followsClose bool
+	}{
+		"fsync of the same client":      {otherUID: 1, isSynced: true},
+		"close of another client":       {otherUID: 3},
+		"close of the same client":      {otherUID: 1},
+		"fsync after an own refusal":    {otherUID: 3, isSynced: true, isRefusedToo: true},
+		"open that overtakes a release": {otherUID: 3, isSynced: true, followsClose: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(f *testCluster) {
+				alice, bob, _ := f.startWithQuota()
+				refused, saved := alice.edit("job/plan.dwg")
+				alice.writeUnsaved(refused, "h", 0)
+				if testCase.followsClose {
+					require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
+					require.ErrorIs(t, alice.fs.Flush(refused), filesystem.ErrQuotaExceeded)
+				}
+				colleague := f.leeds.as(testCase.otherUID)
+				other, _ := colleague.edit("job/plan.dwg")
+				if colleague.writeUnsaved(other, "c", 1); testCase.isRefusedToo {
+					require.ErrorIs(t, colleague.tryWriteAt(other, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
+				}
+				if !testCase.followsClose {
+					require.ErrorIs(t, alice.tryWriteAt(refused, strings.Repeat("x", 50), 60), filesystem.ErrQuotaExceeded)
+				}
+				save := colleague.fs.Flush
+				if testCase.isSynced {
+					save = colleague.fs.Fsync
+				}
+				require.ErrorIs(t, save(other), filesystem.ErrQuotaExceeded)
+				require.ErrorIs(t, alice.tryClose(refused), filesystem.ErrQuotaExceeded)
+				require.ErrorIs(t, colleague.tryClose(other), filesystem.ErrQuotaExceeded)
+				f.waitUntilConverged()
+				require.Equal(t, saved, bob.read("job/plan.dwg"))
+				require.Len(t, bob.readTree("job/"), 1)
+			})
+		})
+	}
+}
+
 func TestLaterWriteDoesNotPublishARefusedSave(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct{ usesOtherHandle, isSynced bool }{

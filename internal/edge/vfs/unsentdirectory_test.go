@@ -98,27 +98,33 @@ func (f *testCluster) readHistory(directoryID, name string) (texts []string) {
 
 func TestSavesInARemovedDirectoryOfAnOutageReachTheHistory(t *testing.T) {
 	t.Parallel()
-	runCluster(t, func(f *testCluster) {
-		author, remover := f.startOutage(), f.leeds.as(3)
-		author.mkdir("jobs/new")
-		for _, text := range []string{"first", "again"} {
-			author.mkdir("jobs/new/tender")
-			author.write("jobs/new/tender/deck.dwg", text)
-			f.world.Sleep(time.Minute)
-			remover.revise("jobs/new/tender/deck.dwg", "#####")
-			remover.unlink("jobs/new/tender/deck.dwg")
-			remover.removeEmptyDirectory("jobs/new/tender")
-		}
-		author.rename("jobs/new", "jobs/site")
-		key := namespace.NewKey(author.stat("jobs/site").Inode.GetFileId(), "tender")
-		f.leeds.restart()
-		f.healAndCommit()
-		for generation, text := range []string{"first", "again"} {
-			require.Equal(t, []string{"#####", text}, f.readHistory(namespace.DeriveDirectoryID(key, uint64(generation)), "deck.dwg"))
-		}
-		_, err := f.perth.as(2).lookup("jobs/site/tender")
-		require.ErrorIs(t, err, filesystem.ErrNotFound)
-	})
+	for _, removerUID := range []uint32{1, 3} {
+		runCluster(t, func(f *testCluster) {
+			author, remover := f.startOutage(), f.leeds.as(removerUID)
+			author.mkdir("jobs/new")
+			for _, text := range []string{"first", "again"} {
+				author.mkdir("jobs/new/tender")
+				author.write("jobs/new/tender/deck.dwg", text)
+				f.world.Sleep(time.Minute)
+				remover.revise("jobs/new/tender/deck.dwg", "#####")
+				remover.unlink("jobs/new/tender/deck.dwg")
+				remover.removeEmptyDirectory("jobs/new/tender")
+			}
+			author.rename("jobs/new", "jobs/site")
+			key := namespace.NewKey(author.stat("jobs/site").Inode.GetFileId(), "tender")
+			f.leeds.restart()
+			f.healAndCommit()
+			for generation, text := range []string{"first", "again"} {
+				expected := []string{"#####", text}
+				if removerUID == 1 { // the directory has only the remover's saves, so it is dropped
+					expected = nil
+				}
+				require.Equal(t, expected, f.readHistory(namespace.DeriveDirectoryID(key, uint64(generation)), "deck.dwg"))
+			}
+			_, err := f.perth.as(2).lookup("jobs/site/tender")
+			require.ErrorIs(t, err, filesystem.ErrNotFound)
+		})
+	}
 }
 
 func TestMoveOfAnUnsentDirectoryThatExceedsOneBatchWaitsForTheLink(t *testing.T) {
