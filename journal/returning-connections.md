@@ -41,7 +41,9 @@ Eight cores of a busy host, the second of two rounds; the first was disturbed at
 | Four parents, which share the port by Samba's own `SO_REUSEPORT` | 8.2; 5.7 with the modules | | No; see below |
 
 **The limit** is 2,000 forks in turn, 9.3 s there, and the result is 1.07 times that. With several parents it would be the CPU time, about 5.5 s of eight cores.
-So the target of 5 s is missed wherever a fork takes over 2.5 ms. On a quiet host three runs took 5.8, 7.0 and 5.8 s before, and 7.1, 6.9 and 4.7 s after: each followed its parent's CPU time, which varied by 80% between runs.
+So the target of 5 s is missed wherever a fork takes over 2.5 ms. On a less busy host three runs took 5.8, 7.0 and 5.8 s before, and 7.1, 6.9 and 4.7 s after; the parent's CPU time varied by 80% between them.
+
+**On eight cores of an idle machine,** three alternating runs took 5.1, 5.3 and 4.5 s before, and **4.0, 4.0 and 3.3 s** after. The forks alone took 3.4, 3.4 and 2.7 s. The failover at full size, which took 22 s, was not repeated for this entry.
 
 **Several parents** are no configuration that Samba supports. Each starts a `notifyd`, and only one can have the name. By the source, the others restart theirs every second, which makes all their children register their watches again.
 If they start together, none may get the name, and no share can be opened. If they start in turn, every failover takes longer, and clients that come before the last one queue at the first.

@@ -61,8 +61,16 @@ The final code had 315, 405 and 348. The throttle probably credits short pauses,
 
 ## Busy processors
 
-`morning-peak --smb --offices 12 --opens 600 --duration 30s --mean-size 2500kB --users 10` on four cores of a shared machine does not separate the builds. The p99 of lease moves was a wrong refusal and 1.7 s at `ca4ebc32`, and 3.7 and 3.9 s
-with `d1a54baa` and `b2e47208`, for two seeds. The medians were 2.4 and 0.6 s against 1.1 and 0.8. On six cores that build had a median of 0.39 s and a p99 of 0.81 s, nine tenths of it in the open call.
+These changes neither gain nor cost there. `morning-peak --smb --offices 8 --opens 400 --duration 20s --mean-size 2500kB --users 10` on four cores of an idle machine, three alternating runs, in ms:
 
+| | `ca4ebc32` | With only these changes and Samba's |
+|---|---|---|
+| Lease moves, median; slowest | 305, 271, 277; 634, 662, 710 | 268, 307, 288; 729, 656, 707 |
+| Saves, median; p99 | 168, 152, 135; 734, 871, 639 | 147, 179, 140; 500, 790, 643 |
+
+On a machine whose disk other loads kept 60 to 77% busy, such runs followed those loads. The slowest move took 0.8 to 3.8 s or was refused before, and 1.4 to 13 s after.
+The worst run had 9% steal time, and one removal of an owner file failed with a sharing violation in it. That was not traced.
+
+With 12 offices on six cores, lease moves had a median of 0.39 s and a p99 of 0.81 s, nine tenths of it in the open call.
 That run's profile is flat. Primaries took 39% of the CPU time, the hub 24%, standbys 13%, Samba 9%, the clients 8% and the emulator 7%. Of a primary's, Go's scheduler and its monitor thread took 20%,
 FUSE requests with their sections about 25%, the log 5%, downloads 4% and the encoding of uploads 3%. I found no wait there that a priority would remove.
