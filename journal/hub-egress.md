@@ -35,13 +35,36 @@ Prefetch that was not read came to 49 MB, which is about the [first allowance](p
 ## Design
 
 - **The signal is the age of the oldest unacknowledged byte** on the connections that other hub nodes have opened, whichever is least. It has no lag. The node sends a few bytes on idle ones, at most every 20 ms and only while it serves downloads.
-- **Above 60 ms all downloads pause,** until the age is below 30 ms. The pause empties the queue, and the bytes of the last 60 ms divided by its length are the link's rate. Downloads resume at 90% of that, and the rate grows slowly at first.
-- **The rate starts at 4 MiB/s,** doubles for each 100 ms that streams wait for it, and halves in 30 s without use. Its floor is 128 KiB/s.
+- **Above 60 ms all downloads pause,** until their bytes have left the queue. The bytes that were unacknowledged at its start divided by the pause's length are the link's rate. Downloads resume at 90% of that, and the rate grows slowly at first.
+- **The rate starts at 4 MiB/s,** doubles for each 100 ms that streams wait for it, and halves in 30 s without use. Its floor is 512 KiB/s.
 - **Awaited streams go first,** the oldest first. One grant in 16 goes to the longest waiter of any class, because the base chunks of uploads are background too.
 - **A waiting stream sends heartbeats.** The filer then takes prefetch out of its window, and tells the hub within 20 ms when a reader joins it. Padding no longer counts against the window of other downloads.
-- A delay that outlasts a pause of 2 s has another cause, and is subtracted. Without another node that answers there is no limit.
+- A delay that remains after a pause has [another cause](#foreign-delays), and is subtracted. Without another node that answers there is no limit.
 
 My first version lowered the rate only if streams had been waiting for it. After a fall of the link's rate they never were, and each pause ended in a burst that filled the queue again. Such a pause now lowers the rate to no less than the initial one.
+
+## Foreign delays
+
+The first version paused until the age was below 30 ms or for 2 s, and blamed downloads for any delay that ended sooner. [Other traffic between the nodes stalled them](bugs/traffic-between-hub-nodes-stalls-downloads.md).
+The other tables here are of that version, and the herd has not run again. Now the rules are:
+
+- **A pause ends when no bytes of downloads can be in the queue:** the age is below 30 ms, bytes from after the pause's start are acknowledged, or a link of 128 KiB/s would have carried them.
+- **A pause that has not lowered the age by 30 ms leaves the rate alone.** The next one waits for twice its length, so such pauses take at most a third of the time. The rate does not grow while a pause is overdue.
+- **A sudden queue is not yet evidence.** One stall looks like a fall of the link's rate. The rate falls below the initial one only if the queue grew gradually, or returned within 240 ms of the last pause.
+- The rate at most doubles in one foreign delay, because its effect shows no sooner.
+
+| | `ca4ebc32` | First version | Now |
+|---|---|---|---|
+| 24 MB during bursts between the nodes | 13 s | 5 MB in 41 s | 2.2 s |
+| A hand-off of 1 MB with a steady foreign queue | 1.6 to 2.0 s | half took 3.0 to 3.4 s | 1.1 to 1.7 s |
+| `load/overload_of_hub_network_refuses_opens` | | 44 to 46 s | 48.7 s without an election |
+
+The last column is one run each on a busy machine. In the tests' model, downloads keep 69 to 83% of the link under seven steady, growing and fluctuating foreign delays.
+The first version kept 1 to 27% under three of them. Under the other four it overfilled the link, by minutes if the foreign delay persisted, which its test counted as throughput.
+
+The costs: a sudden fall of the link's rate fills the queue twice instead of once. A large download after an idle time pauses once, for about the foreign delay. With a foreign delay of 1 s the signal lags as much, and the model's queue of downloads reached 1.8 s.
+By reasoning, stalls that follow each other within 240 ms still count as the downloads' queue, down to the floor, which I therefore raised from 128 KiB/s.
+The former floor of 40% of the usual rate was proposed too. I did not try it, because it cannot follow a link whose rate falls further.
 
 ## Saturation
 
@@ -99,5 +122,5 @@ The floor for 200 offices in five minutes is thus about 2.1 times 23 GB, or 1.3 
 - The signal needs a queue of 60 ms that other hub nodes' packets share. A hub of one node, a shorter queue, a fair queue such as `fq_codel`, and an uplink that only offices' traffic crosses give none. There only the [filers' throttle](shared-bottleneck.md) holds prefetch back.
   With a queue of 30 ms at 25 Mbit/s, the p99 wait was 11.3 s before and 9.0 s after.
 - The feed and writes to the bucket are not limited, and pause downloads if they fill the queue.
-- A node that loses all other nodes without a reset pauses its downloads for 2 s.
+- A node that loses all other nodes without a reset pauses its downloads for up to 2 s.
 - None of this has run on separate machines.

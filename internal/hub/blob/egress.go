@@ -10,14 +10,18 @@ import (
 
 const (
 	egressUpdateInterval = 10 * time.Millisecond
-	// Downloads pause when the delay exceeds pauseDelay, until it is below resumeDelay. pauseDelay is above that of a delayed
-	// TCP acknowledgement, and below the lateness that Raft's peers notice.
+	// Downloads pause when the delay exceeds pauseDelay. It is above that of a delayed TCP acknowledgement, and below the lateness
+	// that Raft's peers notice. A delay, or a change of it, below resumeDelay is noise.
 	pauseDelay, resumeDelay = 60 * time.Millisecond, 30 * time.Millisecond
-	// A delay that outlasts maxPauseTime has another cause than downloads.
-	maxPauseTime = 2 * time.Second
+	// No link is slower than minLinkRate, which bounds the time that the bytes of downloads stay in its queue.
+	minLinkRate = 128 << 10
+	// After a pause that has not lowered the delay, downloads run for at least minRunTimeFactor times its length.
+	minRunTimeFactor = 2
+	// A rate that is far above the link's causes the next pause within maxRefillTime.
+	maxRefillTime = 4 * pauseDelay
 
 	// A rate above initialEgressRate that is not used halves in unusedRateHalfLife. Rates are in bytes per second.
-	initialEgressRate, minEgressRate = 4 << 20, 128 << 10
+	initialEgressRate, minEgressRate = 4 << 20, 512 << 10
 	unusedRateHalfLife               = 30 * time.Second
 	// After a pause the rate is capacityShare of the link's. It grows while streams wait for it, in doublings per second from
 	// minEgressGrowth to maxEgressGrowth. The growth itself doubles in growthDoublingTime.
@@ -138,18 +142,24 @@ func (l *egressLimiter) removeNextWaiterLocked() *egressWaiter {
 	return best
 }
 
-// egressControl chooses the rate and the pauses. A pause empties the network's queue, and its length measures the link. It reads no clock.
+// egressControl chooses the rate and the pauses. A pause lasts until the bytes of downloads have left the network's queue. Its length
+// measures the link, and the delay that remains is foreign: it has another cause. egressControl reads no clock.
 type egressControl struct {
 	rate         float64
 	sentBytes    int64          // cumulative
-	history      []egressSample // of the updates within egressAveragingTime, and one before
+	history      []egressSample // of the updates within egressAveragingTime or the delay, and one before
 	isDelayKnown bool
 	foreignDelay time.Duration // the part of the delay that a pause has not removed
+	queueDelay   time.Duration // the other part
 
-	waitTime, decreaseTime time.Time // the last wait for the rate, and its last decrease
-	pauseTime              time.Time // zero without a pause
-	queuedBytes            int64     // in the network at pauseTime
-	isRateTooHigh          bool      // the streams were waiting for the rate when the queue grew
+	waitTime, decreaseTime    time.Time // the last wait for the rate, and its last decrease
+	emptyTime                 time.Time // the last update with a queueDelay below resumeDelay
+	resumeTime, nextPauseTime time.Time // the end of the last pause, and the earliest start of the next
+
+	pauseTime     time.Time     // zero without a pause
+	queuedBytes   int64         // in the network at pauseTime
+	maxDelay      time.Duration // since pauseTime
+	isRateTooHigh bool          // the queue grew as it does if the rate exceeds the link's
 }
 
 type egressSample struct {
@@ -161,36 +171,58 @@ func (c *egressControl) isPaused() bool { return !c.pauseTime.IsZero() }
 
 func (c *egressControl) getUpdateTime() time.Time { return c.history[len(c.history)-1].time }
 
-// recordWait raises the rate, for which streams have waited for duration.
+// recordWait raises the rate, for which streams have waited for duration. The effect shows after foreignDelay, so it at most doubles in that time.
 func (c *egressControl) recordWait(duration time.Duration, now time.Time) {
-	growth := min(maxEgressGrowth, minEgressGrowth*math.Exp2(now.Sub(c.decreaseTime).Seconds()/growthDoublingTime.Seconds()))
-	c.rate, c.waitTime = c.rate*math.Exp2(growth*duration.Seconds()), now
+	if c.waitTime = now; c.queueDelay <= pauseDelay {
+		growth := minEgressGrowth * math.Exp2(now.Sub(c.decreaseTime).Seconds()/growthDoublingTime.Seconds())
+		c.rate *= math.Exp2(min(growth, maxEgressGrowth, 1/c.foreignDelay.Seconds()) * duration.Seconds())
+	}
 }
 
 func (c *egressControl) update(delay time.Duration, isKnown bool, now time.Time) {
 	if c.rate > initialEgressRate {
 		c.rate = max(initialEgressRate, c.rate*math.Exp2(-now.Sub(c.getUpdateTime()).Seconds()/unusedRateHalfLife.Seconds()))
 	}
-	for c.history = append(c.history, egressSample{now, c.sentBytes}); now.Sub(c.history[1].time) >= egressAveragingTime; {
+	for c.history = append(c.history, egressSample{now, c.sentBytes}); now.Sub(c.history[1].time) >= max(egressAveragingTime, delay); {
 		c.history = c.history[1:]
 	}
 	c.isDelayKnown, c.foreignDelay = isKnown, min(c.foreignDelay, delay)
-	switch queueDelay, pauseLength := delay-c.foreignDelay, now.Sub(c.pauseTime); {
-	case !c.isPaused():
-		if queueDelay > pauseDelay {
-			c.pauseTime, c.queuedBytes, c.isRateTooHigh = now, c.countBytesSince(now.Add(-queueDelay)), now.Sub(c.waitTime) < queueDelay
-		}
-	case pauseLength >= maxPauseTime:
-		c.pauseTime, c.foreignDelay = time.Time{}, delay
-	case queueDelay < resumeDelay:
-		// The queue is empty, so the link has carried at least the average.
-		averageRate := float64(c.sentBytes-c.history[0].sentBytes) / now.Sub(c.history[0].time).Seconds()
-		capacity := max(float64(c.queuedBytes)/pauseLength.Seconds(), averageRate)
-		if c.pauseTime = (time.Time{}); c.isRateTooHigh {
-			c.rate, c.decreaseTime = max(minEgressRate, capacityShare*min(c.rate, capacity)), now
-		} else { // downloads may not have caused the queue, so the rate keeps its growth
-			c.rate = min(c.rate, max(initialEgressRate, capacity))
-		}
+	if c.queueDelay = delay - c.foreignDelay; c.queueDelay < resumeDelay {
+		c.emptyTime = now
+	}
+	if c.isPaused() {
+		c.updatePause(delay, now)
+	} else if c.queueDelay > pauseDelay && !now.Before(c.nextPauseTime) {
+		c.pauseTime, c.queuedBytes, c.maxDelay = now, c.countBytesSince(now.Add(-delay)), delay
+		// The queue of downloads grows gradually or returns after each pause, unlike that of a foreign burst.
+		isGradual, isRefilled := now.Sub(c.emptyTime) >= pauseDelay, now.Sub(c.resumeTime) < maxRefillTime
+		c.isRateTooHigh = now.Sub(c.waitTime) < delay && (isGradual || isRefilled)
+	}
+}
+
+// updatePause ends the pause if no bytes of downloads can be in the queue, and lowers the rate only if the delay has fallen.
+func (c *egressControl) updatePause(delay time.Duration, now time.Time) {
+	pauseLength := now.Sub(c.pauseTime)
+	c.maxDelay = max(c.maxDelay, delay)
+	// The queue keeps the order, so downloads have left it once bytes from after pauseTime are acknowledged.
+	isDrained := c.queueDelay < resumeDelay || delay+resumeDelay < pauseLength || float64(c.queuedBytes) < minLinkRate*pauseLength.Seconds()
+	if !isDrained {
+		return
+	}
+	c.pauseTime, c.resumeTime = time.Time{}, now
+	if c.queueDelay >= resumeDelay {
+		c.foreignDelay, c.queueDelay = delay, 0
+	}
+	// The link has carried at least the average.
+	averageRate := float64(c.sentBytes-c.history[0].sentBytes) / now.Sub(c.history[0].time).Seconds()
+	capacity := max(float64(c.queuedBytes)/pauseLength.Seconds(), averageRate)
+	switch {
+	case c.maxDelay-delay < resumeDelay:
+		c.nextPauseTime = now.Add(minRunTimeFactor * pauseLength)
+	case c.isRateTooHigh:
+		c.rate, c.decreaseTime = max(minEgressRate, capacityShare*min(c.rate, capacity)), now
+	default: // downloads may not have caused the queue, so the rate keeps its growth
+		c.rate = min(c.rate, max(initialEgressRate, capacity))
 	}
 }
 

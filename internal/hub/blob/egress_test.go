@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,27 +17,33 @@ import (
 type modelNetwork struct {
 	*egressLimiter
 
-	mutex        sync.Mutex
-	rate         float64
-	foreignDelay time.Duration
-	idleTime     time.Time
-	maxQueue     time.Duration
-	probes       []modelProbe // unacknowledged
+	mutex           sync.Mutex
+	rate            float64
+	getForeignDelay func() time.Duration
+	idleTime        time.Time
+	maxQueue        time.Duration
+	probes          []modelProbe // unacknowledged
 }
 
 type modelProbe struct{ sendTime, acknowledgementTime time.Time }
 
 func newModelNetwork(rate float64) *modelNetwork {
-	n := &modelNetwork{rate: rate}
+	n := &modelNetwork{rate: rate, getForeignDelay: func() time.Duration { return 0 }}
 	n.egressLimiter = newEgressLimiter(func() (delay time.Duration, isKnown bool) {
 		n.change(func() {
 			n.probes = slices.DeleteFunc(n.probes, func(probe modelProbe) bool { return time.Since(probe.acknowledgementTime) >= 0 })
-			n.probes = append(n.probes, modelProbe{time.Now(), time.Now().Add(max(0, time.Until(n.idleTime)) + n.foreignDelay)})
+			n.probes = append(n.probes, modelProbe{time.Now(), time.Now().Add(max(0, time.Until(n.idleTime)) + n.getForeignDelay())})
 			delay = time.Since(n.probes[0].sendTime)
 		})
 		return delay, true
 	})
 	return n
+}
+
+// setForeignDelay adds a delay that is a function of the time since the call.
+func (n *modelNetwork) setForeignDelay(getDelay func(elapsed time.Duration) time.Duration) {
+	startTime := time.Now()
+	n.change(func() { n.getForeignDelay = func() time.Duration { return getDelay(time.Since(startTime)) } })
 }
 
 func (n *modelNetwork) change(apply func()) {
@@ -120,22 +127,75 @@ func TestBackgroundDownloadsGetWhatAwaitedOnesLeave(t *testing.T) {
 	})
 }
 
+func makeBursts(delay, length, period time.Duration) func(time.Duration) time.Duration {
+	return func(elapsed time.Duration) time.Duration {
+		if elapsed%period < length {
+			return delay
+		}
+		return 0
+	}
+}
+
 func TestDelayOfAnotherCauseDoesNotStopDownloads(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, getDelay := range map[string]func(time.Duration) time.Duration{
+		"steady":          func(time.Duration) time.Duration { return time.Second },
+		"growing":         func(elapsed time.Duration) time.Duration { return time.Second + elapsed/1000 },
+		"growing quickly": func(elapsed time.Duration) time.Duration { return elapsed / 20 },
+		"sawtooth":        func(elapsed time.Duration) time.Duration { return elapsed % (3 * time.Second) / 10 },
+		"sine": func(elapsed time.Duration) time.Duration {
+			return time.Duration(float64(150*millisecond) * (1 + math.Sin(3*elapsed.Seconds())))
+		},
+		"long bursts":  makeBursts(140*millisecond, 1500*millisecond, 1750*millisecond),
+		"short bursts": makeBursts(150*millisecond, 20*millisecond, 700*millisecond),
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, linkRate := range []float64{2e6, 20e6} {
+				synctest.Test(t, func(t *testing.T) {
+					n := newModelNetwork(linkRate)
+					n.measureRate(t, false, 30*time.Second)
+					n.setForeignDelay(getDelay)
+					share := n.measureRate(t, false, 30*time.Second) / linkRate
+					require.Greater(t, share, 0.6, "rate %g", linkRate)
+					require.Less(t, n.maxQueue, 2*time.Second, "the queue of downloads at rate %g", linkRate)
+				})
+			}
+		})
+	}
+}
+
+func TestSteadyForeignDelayCostsADownloadOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const linkRate = 20e6
-		n := newModelNetwork(linkRate)
-		n.measureRate(t, false, 30*time.Second)
-		n.change(func() { n.foreignDelay = time.Second })
-		require.Greater(t, n.measureRate(t, false, 30*time.Second), 0.4*linkRate)
+		const foreignDelay, fileBytes = 140 * time.Millisecond, 1 << 20
+		n := newModelNetwork(1e9)
+		n.setForeignDelay(func(time.Duration) time.Duration { return foreignDelay })
+		for range 10 {
+			startTime := time.Now()
+			n.send(t.Context(), false, fileBytes, new(atomic.Int64))
+			require.Less(t, time.Since(startTime), fileBytes*time.Second/initialEgressRate+foreignDelay+resumeDelay)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestSmallDownloadsDoNotWaitForAForeignDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newModelNetwork(1e9)
+		n.setForeignDelay(func(time.Duration) time.Duration { return time.Second })
+		for range 50 {
+			startTime := time.Now()
+			n.send(t.Context(), false, 1000, new(atomic.Int64))
+			require.Less(t, time.Since(startTime), pauseDelay)
+			time.Sleep(200 * time.Millisecond)
+		}
 	})
 }
 
 func TestOneLateAcknowledgementCostsLittle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newModelNetwork(1e9)
-		n.foreignDelay = 200 * time.Millisecond
+		n.setForeignDelay(makeBursts(200*time.Millisecond, time.Millisecond, time.Hour))
 		n.send(t.Context(), false, 1, new(atomic.Int64))
-		n.change(func() { n.foreignDelay = 0 })
 		time.Sleep(2 * pauseDelay)
 		startTime := time.Now()
 		n.send(t.Context(), false, 100<<20, new(atomic.Int64))
@@ -146,7 +206,10 @@ func TestOneLateAcknowledgementCostsLittle(t *testing.T) {
 func TestStreamThatWaitsForTheNetworkSendsHeartbeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, heartbeatCount := time.Now(), 0
-		limiter := newEgressLimiter(func() (time.Duration, bool) { return max(0, time.Second-time.Since(startTime)), true })
+		limiter := newEgressLimiter(func() (time.Duration, bool) {
+			return makeBursts(time.Second, time.Second, time.Hour)(time.Since(startTime)), true
+		})
+		limiter.control.sentBytes = 1 << 20
 		_, err := limiter.acquireBytes(t.Context(), &caller{}, 1, func() error { heartbeatCount++; return nil })
 		require.NoError(t, err)
 		require.Equal(t, 2, heartbeatCount)
