@@ -41,8 +41,9 @@ The leader now keeps the first unarchived commit, and every record after it, fro
 - Polls, heartbeats, lease sessions and listings all name the position before that commit. So offices stay fresh and use their leases while the store is down.
 - Lookups, listings and the list of versions return the previous heads, which the leader keeps in memory. A read at a past time waits if it would return a withheld version, because its result must not change later.
 - A lookup of a moved directory's former name [waits for the archive](bugs/write-open-overtakes-decided-move.md).
-- A grant waits for a withheld change of its own name. It also waits for the other changes in its directory that already count as done: a participant's part of a transaction, an import, and a commit whose lease session has expired.
-  If the archive fails, the name is refused as for a failing commit. An optional grant gets the previous head, and the feed position from which it is usable.
+- A grant waits for a withheld change of its own name. It also waits for the other changes in its directory that already count as done: a participant's part of a transaction, and an import.
+  A commit whose lease session has expired precedes [the leases of its file sets](bugs/expired-author-blocks-shard.md) and of its directory as a whole.
+  If the archive fails, the name is refused as for a failing commit, before it is granted. An optional or listed grant gets the previous head, and the feed position from which it is usable.
 - A new name is created only after the feed has released its announcement.
 
 | Option | Result |

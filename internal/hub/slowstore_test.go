@@ -53,7 +53,11 @@ func TestCommitsFinishAtThePaceOfASlowStore(t *testing.T) {
 					require.Less(t, c.measure(func() { grant.Entry = leeds.mustCall(request).Commit.Entries[0] }), requestTime*3/2)
 					require.NoError(t, c.waitForLeader(rootShard).node.FindArchiveError())
 				}
-				require.Less(t, stop(), 4*requestTime, "a new name waits for its announcement and its commit, and a repetition once more")
+				limit := 3 * requestTime                    // a new name waits for its announcement and for its commit: 2.5 request times
+				if requestTime*5/2 == officeCommitTimeout { // the attempt times out just as it ends, and its repetition waits for another increment
+					limit = officeCommitTimeout + requestTime*3/2
+				}
+				require.Less(t, stop(), limit)
 				c.setRequestTime(objects, testPutTime)
 				c.destroyAll()
 				leeds.resynchronize()

@@ -124,20 +124,45 @@ func TestOtherNamesAreServedBesideAnUnarchivedCommit(t *testing.T) {
 
 func TestExpiredLeaseIsGrantedOnlyAfterTheArchiveOfItsCommit(t *testing.T) {
 	runWithUnarchivedCommit(t, func(c *unarchivedCommit) {
+		release := &api.ReleaseRequest{Leases: []*api.LeaseRelease{{Key: c.plan.Key, Fence: c.plan.Fence}}} // an optional grant needs a free name
+		c.leeds.mustCall(&api.HubRequest{Body: &api.HubRequest_Release{Release: release}})
 		c.leeds.cut()
 		c.world.Sleep(2 * testWait)
-		for _, name := range []string{"plan", "other"} { // "other" stands for the lease of a file set
+		for _, name := range []string{"plan", "old", "plan.shp", ""} { // "plan.shp" is the lease key of a file set
 			require.True(t, c.perth.requireError(api.HubError_BUSY, c.perth.newAcquire(newRootKey(name), time.Second)).Refusal.IsCommitFailing)
 		}
+		require.Empty(t, c.perth.openSession(rootShard, 0).Leases, "a refusal leaves no lease")
+		require.LessOrEqual(t, c.perth.acquire(newRootKey("other")).FeedPosition, c.perth.sendHeartbeat()[rootShard].FeedPosition)
 		ahead := c.perth.newAcquire(namespace.Key{DirectoryID: namespace.RootID}, 0, "plan")
 		ahead.GetAcquire().IsAhead = true
 		grant := c.perth.mustCall(ahead).Acquire.Grants[0]
 		require.Equal(t, c.plan.VersionId, grant.Entry.VersionId)
 		require.Greater(t, grant.FeedPosition, c.perth.sendHeartbeat()[rootShard].FeedPosition)
+		opened := c.perth.openSession(rootShard, 0)
+		require.Equal(t, c.perth.sendHeartbeat()[rootShard].FeedPosition, opened.FeedPosition)
+		for _, listed := range opened.Leases {
+			require.Equal(t, listed.Key.Name != "other", listed.FeedPosition > opened.FeedPosition, "the position of %q", listed.Key.Name)
+		}
 
 		c.store.isHeld = false
 		require.Equal(t, c.request.GetCommit().Mutations[0].VersionId, c.perth.acquireWithRetries(newRootKey("plan")).Entry.VersionId)
 		c.requireVisible(true)
+	})
+}
+
+func TestExpiredCommitInADocumentDirectoryPrecedesTheLeasesOfAllMembers(t *testing.T) {
+	runWithUnarchivedCommit(t, func(c *unarchivedCommit) {
+		c.store.isHeld = false
+		root := newRootKey("site.gdb")
+		directoryID := c.leeds.makeDirectory(root)
+		save := c.leeds.newSave(c.leeds.writeFile(namespace.NewKey(directoryID, "a1.gdbtable")))
+		save.DocumentRoot, c.store.isHeld = root.Encode(), true
+		require.True(t, isUnavailable(c.leeds.send(c.leeds.newCommit(save), 2*time.Second)))
+		c.leeds.cut()
+		c.world.Sleep(2 * testWait)
+		request := c.perth.newAcquire(namespace.NewKey(directoryID, "a2.gdbtable"), time.Second)
+		require.True(t, c.perth.requireError(api.HubError_BUSY, request).Refusal.IsCommitFailing)
+		c.store.isHeld = false
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -187,6 +188,40 @@ func TestOpenFileStaysLockedThroughARestoreThatOutlastsTheTerm(t *testing.T) {
 	})
 }
 
+// hasWithheldCommit reports whether the hub has applied a commit of name that the failing archive lacks. Only that fails a read at a future time.
+func (f archivedCluster) hasWithheldCommit(name string) bool {
+	request := &api.HistoryRequest{Key: namespace.NewKey(namespace.RootID, name).Encode(), AtTime: math.MaxInt64}
+	return f.CallHub("", &api.HubRequest{Body: &api.HubRequest_History{History: request}}).GetError() != nil
+}
+
+func TestLeaseBehindAWithheldCommitIsRefusedAndBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	runArchivedCluster(t, func(f archivedCluster) {
+		f.leeds.as(1).write("other", "unchanged")
+		f.leeds.as(1).write("plan.txt", "a member of the set of plan")
+		f.commitEdit(f.perth.as(2), "v2")
+		f.freezeArchive()
+		f.perth.as(2).revise("plan", "v3")
+		f.world.Sleep(time.Second)
+		require.True(t, f.hasWithheldCommit("plan"))
+		f.perth.IsCut = true
+		f.world.Sleep(2 * regrantWait)
+
+		f.leeds.takeOverOutOfSync(nil) // it learns its leases from the list of its next lease session
+		f.world.After(time.Minute, func() { f.objects.OutageCount = 0 })
+		editor := f.leeds.as(1)
+		handle, text := editor.edit("other")
+		require.Equal(t, "unchanged", text)
+		editor.close(handle)
+		_, err := editor.tryOpen("plan.txt", filesystem.OpenFlags{Write: true})
+		require.True(t, f.requireRefusal(err, "perth").GetIsCommitFailing())
+		require.NotZero(t, f.objects.OutageCount, "both calls have ended during the outage")
+		f.world.Sleep(2 * time.Minute)
+		_, text = editor.edit("plan")
+		require.Equal(t, "v3", text)
+	})
+}
+
 func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 	t.Parallel()
 	runArchivedCluster(t, func(f archivedCluster) {
@@ -198,8 +233,10 @@ func TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated(t *testing.T) {
 			}
 			return 0
 		}
+		require.False(t, f.hasWithheldCommit("plan"))
 		f.perth.as(2).write("plan", "v2")
 		f.world.Sleep(time.Second)
+		require.True(t, f.hasWithheldCommit("plan"), "the hub has applied the commit")
 		require.Equal(t, "v1", f.leeds.as(1).read("plan"), "the archive lacks the commit")
 		f.restoreHub()
 		_, text := f.leeds.as(1).edit("plan")

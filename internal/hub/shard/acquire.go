@@ -42,18 +42,11 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 	case request.IsAhead:
 		response, err = s.acquireAhead(c, request)
 	case key.Name == "":
-		response = &api.AcquireResponse{}
 		if err = s.recalls.recallDirectory(c, request); err == nil || request.IsForSet && err.GetCode() == api.HubError_BUSY {
-			response.Grants, err = s.proposeAcquire(c, request) // the grant excludes a name that is in use
-		}
-		if err == nil {
-			s.addDirectoryChanges(c, request, response)
+			response, err = s.acquireDirectory(c, key, request) // the grant excludes a name that is in use
 		}
 	default:
 		response, err = s.acquireName(c, key, request)
-	}
-	if err == nil && !request.IsAhead {
-		err = s.withheld.awaitGrant(c, key, response.Grants)
 	}
 	if err != nil {
 		return nil, err
@@ -63,6 +56,24 @@ func (s *leaseService) acquireLeases(c *call, request *api.AcquireRequest) (resp
 		response.IsDirectoryRemoved = removal != nil && removal.RestoringUser == nil
 		response.HasEntries = key.Name == "" && !view.IsEmpty(key.DirectoryID)
 	})
+}
+
+// acquireDirectory returns a grant only once the feed has its position, for which the office then waits.
+func (s *leaseService) acquireDirectory(c *call, key namespace.Key, request *api.AcquireRequest) (*api.AcquireResponse, *api.HubError) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response, err := &api.AcquireResponse{}, s.withheld.awaitPredecessorsLocked(c, key)
+	if err == nil {
+		sched.RunUnlocked(&c.mutex, func() { response.Grants, err = s.proposeAcquire(c, request) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.addDirectoryChangesLocked(c, request, response)
+	if index := slices.IndexFunc(response.Grants, func(grant *api.Grant) bool { return grant.Key.Name == "" }); index >= 0 {
+		err = s.withheld.awaitOrRefuseLocked(c, key, response.Grants[index].FeedPosition)
+	}
+	return response, err
 }
 
 func (s *leaseService) acquireName(c *call, key namespace.Key, request *api.AcquireRequest) (response *api.AcquireResponse, err *api.HubError) {
@@ -95,10 +106,8 @@ func (s *leaseService) checkSessionLocked(c *call, request *api.AcquireRequest) 
 	return nil
 }
 
-// addDirectoryChanges lets the holder use the directory lease of a set without waiting for the feed, unless the changes are too many.
-func (s *leaseService) addDirectoryChanges(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// addDirectoryChangesLocked lets the holder use the directory lease of a set without waiting for the feed, unless the changes are too many.
+func (s *leaseService) addDirectoryChangesLocked(c *call, request *api.AcquireRequest, response *api.AcquireResponse) {
 	if response.Grants = s.withheld.orderGrantsLocked(c.holder, response.Grants); !request.IsForSet {
 		return
 	}
@@ -136,7 +145,7 @@ func (s *leaseService) offerUnseenHeadLocked(q *queuedCall, request *api.Acquire
 }
 
 func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireRequest) (*api.AcquireResponse, *api.HubError) {
-	for key := namespace.DecodeKey(request.Key); ; {
+	for key, hasAwaited := namespace.DecodeKey(request.Key), false; ; {
 		if grants := q.findGrantsLocked(request); grants != nil {
 			return &api.AcquireResponse{Grants: grants}, nil
 		}
@@ -162,6 +171,12 @@ func (s *leaseService) awaitGrantLocked(q *queuedCall, request *api.AcquireReque
 		case request.IsSpeculative && held.Fence != 0 && held.Holder != q.holder:
 			return nil, newBusyError(key, &api.Refusal{User: held.User, Unreachable: true})
 		case held.Holder == q.holder && held.Fence == request.ReleasedFence:
+		case !hasAwaited && (held.Holder == q.holder || q.isFirstLocked()): // once, since the grant names the position of any later change
+			if err := s.withheld.awaitPredecessorsLocked(q.call, key); err != nil {
+				return nil, err
+			}
+			hasAwaited = true
+			continue
 		case held.Holder == q.holder || q.isFirstLocked():
 			var grants []*api.Grant
 			var err *api.HubError

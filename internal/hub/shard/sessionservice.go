@@ -82,7 +82,8 @@ func (s *sessionService) openSession(c *call, request *api.OpenSessionRequest) (
 	return response, s.omitWithheldCommits(c, response)
 }
 
-// omitWithheldCommits lowers the feed position of response to the one that its leases need. The office uses no lease before it.
+// omitWithheldCommits lowers the feed position of response to that of the feed, because the office uses no lease before it.
+// A lease that follows a withheld commit has its own position.
 func (s *sessionService) omitWithheldCommits(c *call, response *api.OpenSessionResponse) *api.HubError {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -90,11 +91,7 @@ func (s *sessionService) omitWithheldCommits(c *call, response *api.OpenSessionR
 		return err
 	}
 	response.Leases = s.withheld.orderGrantsLocked(c.holder, response.Leases)
-	position := s.feed.getPositionLocked()
-	for _, grant := range response.Leases {
-		position = max(position, grant.FeedPosition)
-	}
-	response.FeedPosition = min(response.FeedPosition, position)
+	response.FeedPosition = min(response.FeedPosition, s.feed.getPositionLocked())
 	return nil
 }
 

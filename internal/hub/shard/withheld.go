@@ -54,6 +54,13 @@ type withheldHead struct {
 	// isConcurrent: the leases of other names in the directory need not follow the change.
 	isConcurrent bool
 	isMove       bool // a directory has left the name
+	isExpired    bool // the lease session of author has expired, so no recall orders the leases of set after the change
+	set          namespace.SetID
+}
+
+// precedesLease reports whether a holder other than the author must have the change before it uses the lease on key, in the same directory.
+func (h *withheldHead) precedesLease(key namespace.Key) bool {
+	return !h.isConcurrent || h.key == key || h.isExpired && (key.Name == "" || h.set.Contains(key))
 }
 
 func newWithheldFeed(t *term, feed *feed) *withheldFeed {
@@ -84,6 +91,7 @@ func (w *withheldFeed) observeResultLocked(result *state.Result) {
 		head := &withheldHead{key: namespace.DecodeKey(previous.Entry.Key), position: result.Position, author: author, isConcurrent: isUnarchived}
 		if isUnarchived {
 			head.previous, head.isMove = previous.Entry, previous.IsMoved
+			head.set = namespace.NewSetID(head.key, result.HasDirectorySet)
 		}
 		w.heads, w.headsByDirectory[head.key.DirectoryID] = append(w.heads, head), append(w.headsByDirectory[head.key.DirectoryID], head)
 	}
@@ -100,10 +108,10 @@ func (w *withheldFeed) popRecordLocked() (first withheldRecord) {
 	return first
 }
 
-// observeExpiryLocked orders the commits of holder before any revocation of its leases, such as that of their file set.
+// observeExpiryLocked orders the commits of holder before the next leases of their file sets.
 func (w *withheldFeed) observeExpiryLocked(holder lease.Holder) {
 	for _, head := range w.heads {
-		head.isConcurrent = head.isConcurrent && head.author != holder
+		head.isExpired = head.isExpired || head.author == holder
 	}
 }
 
@@ -284,7 +292,7 @@ func (v archivedView) getEntry(view state.View, key namespace.Key) *api.Entry {
 func (w *withheldFeed) findRequiredPositionLocked(holder lease.Holder, grant *api.Grant) uint64 {
 	key, position := namespace.DecodeKey(grant.Key), min(grant.FeedPosition, w.feed.getPositionLocked())
 	for _, head := range w.headsByDirectory[key.DirectoryID] {
-		if head.author != holder && (!head.isConcurrent || head.key == key || key.Name == "" && !slices.Contains(grant.Exclusions, head.key.Name)) {
+		if head.author != holder && (head.precedesLease(key) || key.Name == "" && !slices.Contains(grant.Exclusions, head.key.Name)) {
 			position = head.position
 		}
 	}
@@ -313,15 +321,19 @@ func (w *withheldFeed) orderGrantsLocked(holder lease.Holder, grants []*api.Gran
 	return grants
 }
 
-// awaitGrant waits until the feed has the position of the grant of key among grants, and returns BUSY if the archive fails first.
-func (w *withheldFeed) awaitGrant(c *call, key namespace.Key, grants []*api.Grant) *api.HubError {
-	index := slices.IndexFunc(grants, func(grant *api.Grant) bool { return namespace.DecodeKey(grant.Key) == key })
-	if index < 0 || grants[index].FeedPosition == 0 {
-		return nil
+// awaitPredecessorsLocked waits until feed has the changes that precede the caller's lease on key. It is called before that is granted,
+// so that a refusal leaves no lease.
+func (w *withheldFeed) awaitPredecessorsLocked(c *call, key namespace.Key) *api.HubError {
+	for _, head := range slices.Backward(w.headsByDirectory[key.DirectoryID]) {
+		if head.author != c.holder && head.precedesLease(key) {
+			return w.awaitOrRefuseLocked(c, key, head.position)
+		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	position := grants[index].FeedPosition
+	return nil
+}
+
+// awaitOrRefuseLocked waits until feed has position, and returns BUSY for key if the archive fails first.
+func (w *withheldFeed) awaitOrRefuseLocked(c *call, key namespace.Key, position uint64) *api.HubError {
 	err := w.awaitReleaseLocked(c, position)
 	if err == nil || err == errRetry || c.checkArchiveWorks() == nil {
 		return err

@@ -281,6 +281,7 @@ func (t *nameTable) publishChanges() {
 		return
 	}
 	t.result.Feed = &api.FeedRecord{}
+	t.result.HasDirectorySet = slices.ContainsFunc(t.groupMutations, func(m *api.Mutation) bool { return m.DocumentRoot != nil || m.SharedSet != nil })
 	for _, name := range t.changes {
 		if t.result.Feed.Entries = append(t.result.Feed.Entries, name.after); !name.isOnlyAnnouncement {
 			t.result.PreviousHeads = append(t.result.PreviousHeads, PreviousHead{Entry: name.before, IsMoved: name.directoryDestination != nil})

@@ -58,13 +58,25 @@ func (a *Acquirer) AcquireEveryName(op *call.Operation, directoryID string) erro
 	return running.err
 }
 
+func (a *Acquirer) isLeasePending(key namespace.Key) bool {
+	return a.leaseTable.Get(key) != nil && a.catalog.Get(key) != nil && !a.leases.IsLeaseValid(key)
+}
+
+// WaitForPendingLease blocks while the office has a lease on key that is not valid yet; the caller then checks again. If the feed lacks the position
+// of its grant after AcquireWait, it repeats the request, which the hub refuses if that position follows a commit that it cannot archive.
+func (a *Acquirer) WaitForPendingLease(op *call.Operation, key namespace.Key) error {
+	shard, deadline := a.hub.GetShard(key.DirectoryID), a.monitor.Now()+AcquireWait
+	if err := a.hubCalls.WaitUntil(op, shard, a.monitor.Changed(), func() bool {
+		return !a.isLeasePending(key) || a.monitor.Now() >= deadline && shard.Cursor() < a.leaseTable.Get(key).FeedPosition
+	}); err != nil || !a.isLeasePending(key) {
+		return err
+	}
+	return a.AcquireForUser(op, key)
+}
+
 // WaitForLease blocks until the office has a valid lease on key that it is not handing off.
 func (a *Acquirer) WaitForLease(op *call.Operation, key namespace.Key) (err error) {
 	shard := a.hub.GetShard(key.DirectoryID)
-
-	isPending := func() bool {
-		return a.leaseTable.Get(key) != nil && a.catalog.Get(key) != nil && !a.leases.IsLeaseValid(key)
-	}
 	for err = a.hubCalls.PreloadName(key); err == nil; {
 		switch {
 		case shard.IsConnected() && a.leases.IsHandingOff(key):
@@ -72,8 +84,8 @@ func (a *Acquirer) WaitForLease(op *call.Operation, key namespace.Key) (err erro
 		case a.leases.CoverName(key) != nil && a.leases.IsLeaseValid(key):
 			a.leaseTable.Get(key).UseTime = a.monitor.Now()
 			return nil
-		case isPending():
-			err = a.hubCalls.WaitUntil(op, shard, a.monitor.Changed(), func() bool { return !isPending() })
+		case a.isLeasePending(key):
+			err = a.WaitForPendingLease(op, key)
 		default:
 			err = a.AcquireForUser(op, key)
 		}

@@ -240,9 +240,7 @@ func (l *Locker) LockName(op *call.Operation, name *call.Name) error {
 			l.MarkNameLocked(op, key)
 			return l.confirmEpoch(op, name)
 		case l.leaseTable.Get(key) != nil && l.catalog.Get(key) != nil && !l.HasRecordsToBeRejected(key):
-			err = l.hubCalls.WaitUntil(op, shard, l.monitor.Changed(), func() bool {
-				return l.leaseTable.Get(key) == nil || l.catalog.Get(key) == nil || l.leases.IsLeaseValid(key)
-			})
+			err = l.acquirer.WaitForPendingLease(op, key)
 		default:
 			err = l.acquirer.AcquireForUser(op, key)
 			isGranted = err == nil
