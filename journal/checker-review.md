@@ -465,3 +465,14 @@ A model-run review. The model had written none of the changes, and nobody has re
 | `checkDroppable` (37639bc5) | **Weaker than the new rule needs.** It admitted any record in any unsent directory, and a directory whose records stay. It now requires that a directory goes with all its records, and that its saves are one user's. It cannot tell whether that user is the remover, which the previous row's test covers. |
 | The repeated lookup in `TestDomainUsers` (6022c251) | **Weaker than its comment said,** since it repeated a lookup after any failure. It now does so only after the timeout of 1 s. |
 | The tests of `multiraft` (32f8d1c4) and of the verification of small files (2946db9c) | Only additions. |
+
+## The tests that changed with the withheld commits
+
+A model-run review. The model had written none of the changes, and nobody has reviewed its own.
+
+| Change | Verdict |
+|---|---|
+| baf9acc0: the lookup of a moved directory waits for the archive | Correct, by reading. It looks only at a name's first unarchived change. That is the move, because its announcement was archived and the name has been locked since. A listing still returns the previous head, but as announced, so a write-open asks the hub. |
+| `directories/decided_move` expects `UNAVAILABLE` (baf9acc0) | Stricter. The line that 7355bafd had put there expected the bug. The scenario does not show that a waiting lookup returns the new head; only a load script, which CI does not run, has that case. |
+| `TestCommitsFinishAtThePaceOfASlowStore` allows 4 request times instead of 3 (8b55f0c5) | **Weaker than needed.** At requests of 3, 5, 9 and 17 s the longest commit of a new name takes 2.5 request times, and 3 is restored. At 6 and 7 s it takes 22.6 and 23.9 s: the attempt's timeout of 15 s, and 1.3 request times for its repetition. That is a real cost of withholding announcements. The case of 6 s keeps 24 s, as the timeout plus the test's limit for one commit. |
+| `TestCommitWhoseResponseArrivesAfterTheRestoreIsRepeated` reads the previous version (8b55f0c5) | **Weaker:** it also passed if the hub had never applied the commit. It now requires that a read at a future time succeeds before the save and fails after it, which only a withheld version causes. |
