@@ -91,7 +91,7 @@ func (w *withheldFeed) observeResultLocked(result *state.Result) {
 		head := &withheldHead{key: namespace.DecodeKey(previous.Entry.Key), position: result.Position, author: author, isConcurrent: isUnarchived}
 		if isUnarchived {
 			head.previous, head.isMove = previous.Entry, previous.IsMoved
-			head.set = namespace.NewSetID(head.key, result.HasDirectorySet)
+			head.set = namespace.NewSetID(head.key, previous.HasDirectorySet)
 		}
 		w.heads, w.headsByDirectory[head.key.DirectoryID] = append(w.heads, head), append(w.headsByDirectory[head.key.DirectoryID], head)
 	}

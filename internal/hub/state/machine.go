@@ -51,7 +51,6 @@ type Result struct {
 	Position        uint64          // the feed position after the command
 	Feed            *api.FeedRecord // nil if no name changed
 	PreviousHeads   []PreviousHead  // of the names in Feed that have changed by more than their announcement
-	HasDirectorySet bool            // the commit has a member of a document directory or of a shared set, whatever its stem
 	HasAnnouncement bool
 	Sessions        []*api.SessionRecord // changed
 	RegrantWait     time.Duration        // of the renewal of Sessions[0], if the command was one

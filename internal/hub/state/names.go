@@ -106,6 +106,8 @@ func (v View) findVersion(key namespace.Key, versionID string) (found *api.Entry
 type PreviousHead struct {
 	Entry   *api.Entry
 	IsMoved bool // Entry is a directory that the log entry has moved to another name
+	// HasDirectorySet: the commit has a member of a document directory or of a shared set, whose other members have other stems.
+	HasDirectorySet bool
 }
 
 // nameChange is the net effect of a log entry on one name.
@@ -281,10 +283,10 @@ func (t *nameTable) publishChanges() {
 		return
 	}
 	t.result.Feed = &api.FeedRecord{}
-	t.result.HasDirectorySet = slices.ContainsFunc(t.groupMutations, func(m *api.Mutation) bool { return m.DocumentRoot != nil || m.SharedSet != nil })
+	hasDirectorySet := slices.ContainsFunc(t.groupMutations, func(m *api.Mutation) bool { return m.DocumentRoot != nil || m.SharedSet != nil })
 	for _, name := range t.changes {
 		if t.result.Feed.Entries = append(t.result.Feed.Entries, name.after); !name.isOnlyAnnouncement {
-			t.result.PreviousHeads = append(t.result.PreviousHeads, PreviousHead{Entry: name.before, IsMoved: name.directoryDestination != nil})
+			t.result.PreviousHeads = append(t.result.PreviousHeads, PreviousHead{Entry: name.before, IsMoved: name.directoryDestination != nil, HasDirectorySet: hasDirectorySet})
 		}
 	}
 	t.shard.FeedPosition++
