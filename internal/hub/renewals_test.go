@@ -81,6 +81,28 @@ func TestShardIsLateOnlyWhileAMajorityOfItsNodesIsHeard(t *testing.T) {
 	}
 }
 
+func TestShardIsNotLateWhileAMajorityOfItsDisksHang(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		requireLateShards := func(expectedCount int) {
+			for _, node := range c.nodes {
+				require.Len(t, node.node.serveHeartbeat(nil, &api.HeartbeatRequest{}).GetLateShards(), expectedCount, node.name)
+			}
+		}
+		for range 20 { // each fsync is slow, but ends
+			c.nodes[0].stallEnd, c.nodes[1].stallEnd = c.world.Now()+700*time.Millisecond, c.world.Now()+700*time.Millisecond
+			c.world.Sleep(701 * time.Millisecond)
+			requireLateShards(testShardCount)
+		}
+		for index, expectedCount := range []int{testShardCount, 0} {
+			c.nodes[index].stallEnd = c.world.Now() + 10*time.Second
+			c.world.Sleep(2200 * time.Millisecond)
+			requireLateShards(expectedCount)
+		}
+		c.world.Sleep(10 * time.Second)
+		requireLateShards(testShardCount)
+	})
+}
+
 func TestStandbyKeepsASilentPrimaryReachableForABoundedTime(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		leeds, perth := c.addOffice("leeds"), c.addOffice("perth")

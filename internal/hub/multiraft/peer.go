@@ -43,6 +43,7 @@ type peer struct {
 	isRemoved    bool
 	isFailing    bool
 	loss         lossDetector
+	disk         diskProgress
 	calls        callWindow
 	arrivals     arrivalOrder
 	site         peerSite
@@ -150,6 +151,7 @@ func (h *Host) recordResponseLocked(p *peer, sentAt time.Duration, response *api
 	}
 	p.response, p.respondedAt, p.isFailing = response, sentAt, false
 	p.loss.observeResponse(h.scheduler.Now(), h.scheduler.Now()-sentAt)
+	p.disk.observeResponse(h.scheduler.Now(), h.identity.witnessed[response.GetMemberId()].GetCounter(), response.GetIsDiskSlow())
 	h.recordSiteLocked(p, response.GetSite())
 }
 

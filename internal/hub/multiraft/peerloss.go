@@ -56,13 +56,28 @@ func (d *lossDetector) observeResponse(now, latency time.Duration) {
 	}
 }
 
+// diskProgress watches the fsyncs of one peer.
+type diskProgress struct {
+	counter      uint64 // of the peer's latest stamp
+	progressTime time.Duration
+	isStalled    bool // one fsync has lasted for diskStallTimeout
+}
+
+func (d *diskProgress) observeResponse(now time.Duration, counter uint64, isDiskSlow bool) {
+	if !isDiskSlow || counter != d.counter {
+		d.counter, d.progressTime = counter, now
+	}
+	d.isStalled = now-d.progressTime > diskStallTimeout
+}
+
 // HearsMajority reports whether most of the nodes on which the group belongs still send messages to this one, however late.
+// A node whose disk has stalled does not count.
 func (g *Group) HearsMajority() bool {
 	g.host.mutex.Lock()
 	defer g.host.mutex.Unlock()
 	heardCount := 0
 	for _, node := range g.nodes {
-		if p := g.host.findPeerByHash(hashNode(node)); node == g.host.config.Node || p != nil && !p.loss.isLost {
+		if p := g.host.findPeerByHash(hashNode(node)); node == g.host.config.Node && !g.host.isDiskStalledLocked() || p != nil && !p.loss.isLost && !p.disk.isStalled {
 			heardCount++
 		}
 	}
