@@ -57,7 +57,7 @@ The final code had 315, 405 and 348. The throttle probably credits short pauses,
 ## Costs
 
 - Chunks that wait for the disk had at most 64 MiB. They now have six pools of 16 MiB, and six for speculative batches, of 22 MB each at 50 Mbit/s and up to 96 MiB. Only a disk that is slower than the link fills them.
-- An uploaded chunk is copied once more, and reaches the page cache after its commit instead of before. A process that ends in between must download it again.
+- An uploaded chunk is copied once more, and reaches the page cache after its commit instead of before. A process that [crashes in between](bugs/restart-drops-uncached-save.md) must download it again.
 
 ## Busy processors
 

@@ -262,6 +262,43 @@ func TestReaderDoesNotWaitForCacheWrites(t *testing.T) {
 	})
 }
 
+func TestSaveIsReadableInAnOutageAfterARestartWithPendingCacheWrites(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		data, disk := generateBytes(1, 3<<20), blockedDisk{&faultyDisk{MemFS: vfs.NewMem()}, make(chan struct{})}
+		config := Config{Directory: "/data", Packs: hub, FS: disk}
+		store := must(Open(config))
+		root := must(store.Upload(stageBytes(t, store, data), nil))
+		time.AfterFunc(time.Second, func() { close(disk.unblocked) })
+		require.NoError(t, store.Close())
+		hub.cut()
+		store = must(Open(config))
+		defer store.Close()
+		requireDraft(t, store, content.NewDraft(root), data)
+	})
+}
+
+func TestCanceledBatchStopsWaitingForTheDisk(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, hub *fakeHub) {
+		root := uploadBytes(t, newMachine(t, hub, 0), generateBytes(1, 40<<20))
+		disk := blockedDisk{&faultyDisk{MemFS: vfs.NewMem()}, make(chan struct{})}
+		store := must(Open(Config{Directory: "/data", Packs: hub, FS: disk}))
+		defer store.Close()
+		var callCount atomic.Int64
+		hub.intercept(func(ctx context.Context, _ packstore.PriorityFunc) error {
+			callCount.Add(1)
+			return ctx.Err()
+		})
+		request := store.Prefetch(root, content.UrgencyIdle)
+		time.Sleep(time.Minute)
+		request.Cancel()
+		time.Sleep(2 * fetch.OrphanTimeout)
+		callCount.Store(0)
+		close(disk.unblocked)
+		time.Sleep(time.Minute)
+		require.Zero(t, callCount.Load(), "batches that were still waiting for memory")
+	})
+}
+
 // countingLink counts the downloads in progress.
 type countingLink struct {
 	*fakeHub

@@ -162,8 +162,10 @@ func makeDurableDirectory(fs vfs.FS, path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// Close stops all transfers. Calls in progress fail.
+// Close stops all transfers. Calls in progress fail. It first writes the chunks that wait for the disk,
+// because a committed save may have no other local copy.
 func (s *Store) Close() error {
+	s.fetcher.FlushCache()
 	s.tasks.Close()
 	s.cache.Close()
 	return s.segments.Close()

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync"
 
@@ -80,9 +81,9 @@ func (w *cacheWriter) drainQueues() {
 	}
 }
 
-// reserve blocks while the memory for the result of getPriority is full, unless the store closes. The caller closes the result.
-func (w *cacheWriter) reserve(memory *limiter.Limiter, byteCount uint64, getPriority packstore.PriorityFunc) *reservation {
-	granted, err := memory.Acquire(byteCount, getPriority)
+// reserve blocks while the memory for the result of getPriority is full, unless ctx ends. The caller closes the result.
+func (w *cacheWriter) reserve(ctx context.Context, memory *limiter.Limiter, byteCount uint64, getPriority packstore.PriorityFunc) *reservation {
+	granted, err := memory.AcquireContext(ctx, byteCount, getPriority)
 	reserved := &reservation{writer: w, queue: w.queue, release: granted.Release}
 	if err != nil {
 		reserved.release = func() {}
@@ -92,9 +93,9 @@ func (w *cacheWriter) reserve(memory *limiter.Limiter, byteCount uint64, getPrio
 	return reserved
 }
 
-// put blocks like reserve.
+// put blocks like reserve, unless the store closes.
 func (w *cacheWriter) put(added *unwrittenChunk, getPriority packstore.PriorityFunc) {
-	reserved := w.reserve(w.chunkMemory, uint64(len(added.data)), getPriority)
+	reserved := w.reserve(w.fetcher.config.Tasks.Context(), w.chunkMemory, uint64(len(added.data)), getPriority)
 	defer reserved.close()
 	reserved.put(added)
 }

@@ -311,7 +311,7 @@ func (f *Fetcher) reserveAndRunBatch(downloads []*download) error {
 		for _, next := range downloads {
 			byteCount += EstimateSize(next.ref)
 		}
-		started.reserved = f.writer.reserve(f.writer.batchMemory, byteCount, started.getPriority)
+		started.reserved = f.writer.reserve(started.ctx, f.writer.batchMemory, byteCount, started.getPriority)
 		defer started.reserved.close()
 	}
 	return f.runBatch(downloads)

@@ -4,6 +4,7 @@
 package limiter
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -57,6 +58,11 @@ func New(tasks *task.Group, estimateWindow func() uint64) *Limiter {
 
 // Acquire waits for size bytes. It fails only when the store closes.
 func (l *Limiter) Acquire(size uint64, getPriority packstore.PriorityFunc) (*Grant, error) {
+	return l.AcquireContext(l.tasks.Context(), size, getPriority)
+}
+
+// AcquireContext is Acquire that fails when ctx ends, which must be no later than the store closes.
+func (l *Limiter) AcquireContext(ctx context.Context, size uint64, getPriority packstore.PriorityFunc) (*Grant, error) {
 	request := &Grant{limiter: l, getPriority: getPriority, size: size, ready: make(chan struct{})}
 	l.mutex.Lock()
 	l.waiters = append(l.waiters, request)
@@ -65,7 +71,18 @@ func (l *Limiter) Acquire(size uint64, getPriority packstore.PriorityFunc) (*Gra
 		l.tasks.Go(l.pollPriorities)
 	}
 	l.mutex.Unlock()
-	return request, l.tasks.Wait(request.ready)
+	select {
+	case <-request.ready:
+		return request, nil
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if request.pool != nil { // it was granted meanwhile
+		return request, nil
+	}
+	l.waiters = slices.DeleteFunc(l.waiters, func(waiter *Grant) bool { return waiter == request })
+	return nil, ctx.Err()
 }
 
 // pollPriorities notices a waiter that has moved to another pool, and a faster link.
