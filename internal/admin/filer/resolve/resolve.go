@@ -204,7 +204,7 @@ func (r *resolution) removeCreatedDirectories(copyPath string) {
 
 func (r *resolution) addSet(members []*api.Conflict) error {
 	hasOriginal := slices.ContainsFunc(members, func(member *api.Conflict) bool { return member.GetOriginalHead().GetInode() != nil })
-	if r.keep == admin.KeepOriginal && !hasOriginal {
+	if r.keep == admin.KeepOriginal && !hasOriginal && !r.hasUnmatchedTreeFile(members) {
 		return fmt.Errorf("%q has been deleted or renamed, so the copy is the only file; keep the copy, or delete it", members[0].GetOriginalPath())
 	}
 	if r.keep == admin.KeepCopy && slices.ContainsFunc(members, (*api.Conflict).GetIsSetIncomplete) {

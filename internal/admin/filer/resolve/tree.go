@@ -121,6 +121,13 @@ func (r *Resolver) readTreeDirectory(root, relativePath string, includesFiles bo
 	return files, subdirectories, err
 }
 
+// hasUnmatchedTreeFile reports whether members are the copy of a document directory whose original has a file that the copy lacks.
+func (r *resolution) hasUnmatchedTreeFile(members []*api.Conflict) bool {
+	copyRoot, _ := findTreeRoots(members)
+	return copyRoot != "" && (len(r.difference.originalFiles) > 0 ||
+		slices.ContainsFunc(r.listUnmatchedOriginals(members), func(head *api.Entry) bool { return !r.view.Companions.IsLockFile(head.GetKey().GetName()) }))
+}
+
 // addTreeDifference makes the directories without a conflict equal those of the copy.
 func (r *resolution) addTreeDifference() error {
 	difference := r.difference
