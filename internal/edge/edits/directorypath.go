@@ -51,3 +51,9 @@ func (t *Table) MayHaveLeftPath(edited *Session) bool {
 	return t.tree.FindDirectoryID(prefix) != edited.base.Key.DirectoryID ||
 		slices.ContainsFunc(t.hub.Shards(), func(shard *hubsession.Shard) bool { return shard.CurrentTime() < revivalTime })
 }
+
+// IsInRepository is namespace.IsInRepository for a key whose directory is loaded, and false for any other.
+func (t *Table) IsInRepository(key namespace.Key) bool {
+	directory := t.nodes.GetDirectoryByID(key.DirectoryID)
+	return directory != nil && namespace.IsInRepository(directory.JoinPath(""))
+}

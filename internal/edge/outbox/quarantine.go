@@ -111,6 +111,7 @@ func (o *Outcomes) quarantine(group *oplog.Group, failed []*oplog.Record, cause 
 				Key: mutation.GetKey(), VersionId: mutation.GetVersionId(), Inode: proto.CloneOf(mutation.GetInode()), EditSessionId: o.monitor.GenerateID(),
 				User: mutation.GetUser(), Coauthors: mutation.GetCoauthors(), SaveTime: mutation.GetSaveTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
 				Companion: mutation.GetCompanion(), HasExactPermissions: mutation.GetHasExactPermissions(), EpochPosition: mutation.GetEpochPosition(),
+				IsInRepository: mutation.GetIsInRepository(),
 			}})
 		}
 	}

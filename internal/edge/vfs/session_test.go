@@ -249,6 +249,27 @@ func TestAbandonedWritesBecomeARecoveryCopy(t *testing.T) {
 	})
 }
 
+func TestRecoveryCopyInARepositoryHasNoSpaces(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(f *testCluster) {
+		author := f.leeds.as(1)
+		author.mkdir("project.git")
+		author.write("project.git/main", "base")
+		f.waitUntilConverged()
+		handle, _ := author.edit("project.git/main")
+		author.writeHandle(handle, "to")
+		f.leeds.fs.Abandon(handle)
+		author.close(handle)
+		f.waitUntilConverged()
+		entries, err := author.fs.ReadDirectory(author.caller, author.stat("project.git").Node)
+		require.NoError(f, err)
+		require.Len(f, entries, 2)
+		for _, entry := range entries {
+			require.NotContains(f, entry.Name, " ")
+		}
+	})
+}
+
 func TestSaveByRenameLeavesEachFileItsOwnPermissions(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(f *testCluster) {

@@ -155,6 +155,7 @@ func (c *Checkpoints) newCheckpointRecord(key namespace.Key, inode *api.Inode, u
 	return &oplog.Record{Draft: draft, Mutation: &api.Mutation{
 		Key: key.Encode(), VersionId: c.monitor.GenerateID(), Inode: inode, EditSessionId: c.monitor.GenerateID(), Sequence: c.log.GetNextSequence(),
 		User: user, SaveTime: c.monitor.ReadWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true, Companion: c.edits.IsCompanion(key), EpochPosition: c.edits.GetEpochPosition(key),
+		IsInRepository: c.edits.IsInRepository(key),
 	}}
 }
 

@@ -49,7 +49,8 @@ func (f *Flushes) appendRecoveryRecord(saved *nodes.Node, inode *api.Inode, reco
 	record.AppendTime, record.Mutation = f.monitor.Now(), &api.Mutation{
 		Key: key.Encode(), VersionId: f.monitor.GenerateID(), Inode: inode, EditSessionId: sessionID,
 		User: working.Editor(), Coauthors: working.ListCoauthors(), SaveTime: f.monitor.ReadWallTime(), Mode: api.Mutation_RECOVERY, IsSave: true,
-		Companion: f.edits.IsCompanion(key) || record.IsUnacknowledged && workingcopy.IsRefusedByQuota(saved, f.tree.GetView(saved.Key())),
+		Companion:      f.edits.IsCompanion(key) || record.IsUnacknowledged && workingcopy.IsRefusedByQuota(saved, f.tree.GetView(saved.Key())),
+		IsInRepository: f.edits.IsInRepository(key),
 	}
 	if set != nil && !record.IsUnacknowledged {
 		set.MarkRecord(record)
