@@ -34,6 +34,7 @@ type restartManager struct {
 	connection *device.Connection
 
 	restarts, blockedLookups sync.Map // by thread ID
+	movingLookups            movingLookups
 	// dryRunCounts counts the restarts that have runDry, by directory modulo its length.
 	dryRunCounts [1024]atomic.Int32
 }

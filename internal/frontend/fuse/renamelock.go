@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,14 +85,54 @@ func (m *restartManager) dropFormerEntry(attributes filesystem.Attributes) {
 	if attributes.FormerParent == 0 {
 		return
 	}
+	isFormerParentLocked := m.movingLookups.add(attributes)
+	defer m.movingLookups.remove(attributes.Parent)
 	m.preemptRenames()
+	if isFormerParentLocked { // that lookup may be waiting for this one, and a waiting invalidation denies the kernel the former parent's lock
+		return
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		m.connection.InvalidateName(uint64(attributes.FormerParent), attributes.FormerName)
 	}()
-	select {
-	case <-done:
-	case <-time.After(filesystem.CacheLifetime): // the holder of the former parent's lock may be waiting for this request
+	// Only a later lookup of a moved directory is sure not to be waiting for this request.
+	for isWaiting := true; isWaiting; isWaiting = m.movingLookups.contains(attributes.FormerParent) {
+		select {
+		case <-done:
+			return
+		case <-time.After(filesystem.CacheLifetime):
+		}
 	}
+}
+
+// movingLookups counts the lookups in dropFormerEntry by their directory, on which each has the kernel's shared lock.
+type movingLookups struct {
+	mutex  sync.Mutex
+	counts map[filesystem.NodeID]int
+}
+
+// add counts the lookup of moved, and reports whether an earlier one has locked its former parent.
+func (l *movingLookups) add(moved filesystem.Attributes) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.counts == nil {
+		l.counts = map[filesystem.NodeID]int{}
+	}
+	l.counts[moved.Parent]++
+	return l.counts[moved.FormerParent] > 0
+}
+
+func (l *movingLookups) remove(directory filesystem.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.counts[directory]--; l.counts[directory] == 0 {
+		delete(l.counts, directory)
+	}
+}
+
+func (l *movingLookups) contains(directory filesystem.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.counts[directory] > 0
 }
