@@ -5,10 +5,11 @@ With --control no directory changes between the renames.
 
 import time
 
-from harness.checks import IS_CONTROL, require_condition, wait_until
+from harness.checks import IS_CONTROL
 from harness.cluster import DISK_FAULT_FLAGS, run_scenario
 from harness.files import print_tree
 from harness.processes import run_shell
+from harness.takeover import start_filers_in_order
 
 FIRST, SECOND = "office0-a", "office0-b"
 
@@ -22,12 +23,7 @@ def check_renames(cluster):
     time.sleep(4)
     cluster.run_dev("kill", FIRST)
     cluster.run_dev("wipe", SECOND)
-    cluster.run_dev("heal", "office0", "--no-wait")
-    for node in (SECOND, FIRST):
-        cluster.run_dev("start", node, "--no-wait")
-        is_active = wait_until(lambda: cluster.get_filer_status(node).get("mode") in ("write-through", "paired"), 60)
-        require_condition(is_active, f"{node} neither serves nor follows")
-    cluster.wait_paired(0)
+    start_filers_in_order(cluster, (SECOND, FIRST))
     cluster.wait_committed()
     print_tree("office1", tree := cluster.read_tree(1))
     return list(tree) != ["c.txt", "other/", "x.tmp"]

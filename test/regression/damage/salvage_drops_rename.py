@@ -6,9 +6,10 @@ standby takes over. Then the primary returns. With --control it returns first.
 
 import os
 
-from harness.checks import IS_CONTROL, require_condition, wait_until
+from harness.checks import IS_CONTROL
 from harness.cluster import DISK_FAULT_FLAGS, run_scenario
 from harness.files import write_file
+from harness.takeover import start_filers_in_order
 
 FIRST, SECOND = "office0-a", "office0-b"
 
@@ -24,12 +25,7 @@ def check_changes(cluster):
     os.setxattr(local / "tagged.txt", "user.state", b"approved")
     cluster.run_dev("kill", FIRST)
     cluster.run_dev("wipe", SECOND)
-    cluster.run_dev("heal", "office0", "--no-wait")
-    for node in (FIRST, SECOND) if IS_CONTROL else (SECOND, FIRST):
-        cluster.run_dev("start", node, "--no-wait")
-        is_active = wait_until(lambda: cluster.get_filer_status(node).get("mode") in ("write-through", "paired"), 60)
-        require_condition(is_active, f"{node} neither serves nor follows")
-    cluster.wait_paired(0)
+    start_filers_in_order(cluster, (FIRST, SECOND) if IS_CONTROL else (SECOND, FIRST))
     cluster.wait_committed()
     names, xattr_names = sorted(os.listdir(remote)), os.listxattr(remote / "tagged.txt")
     print(f"office1: {names}, extended attributes of tagged.txt: {xattr_names}")

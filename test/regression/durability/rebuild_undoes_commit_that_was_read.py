@@ -3,24 +3,18 @@
 The reader's write-open must get the version that it has read. With --control the write to the archive completes.
 """
 
-import time
-
 from harness.checks import IS_CONTROL, require_condition, wait_until
 from harness.cluster import run_scenario
-from harness.files import edit_file, read_file, write_file
+from harness.files import read_file, write_file
 from harness.processes import call_as, try_call_as
 from harness.slowstore import start_slow_store
+from harness.unarchived import ARCHIVE_PREFIX, load_after_rebuild, start_with_first_version
 
 
 def check_commit(cluster):
     with start_slow_store(cluster.work_directory) as store:
-        cluster.object_store, path = store.url, cluster.get_path(1, "plan.dwg")
-        cluster.start("--lease-term", "8s", "--object-store", store.url)
-        call_as(0, write_file, cluster.get_path(0, "plan.dwg"), b"old")
-        cluster.wait_committed()
-        require_condition(call_as(0, read_file, path) == b"old", "office1 lacks the first version")
-        time.sleep(6)  # each hub node stores its record every 5 s
-        store.held_prefix = None if IS_CONTROL else b"PUT /bucket/tree/archive/"
+        path = start_with_first_version(cluster, store)
+        store.held_prefix = None if IS_CONTROL else ARCHIVE_PREFIX
         call_as(0, write_file, cluster.get_path(0, "plan.dwg"), b"new")
         is_read = wait_until(lambda: try_call_as(0, read_file, path) == b"new", 20)
         if IS_CONTROL:
@@ -28,10 +22,7 @@ def check_commit(cluster):
             cluster.wait_committed()
         cluster.run_dev("kill", "hub0")
         cluster.run_dev("cut", "office0")
-        store.held_prefix = None
-        cluster.rebuild_hub(["hub0"])
-        require_condition(wait_until(lambda: isinstance(try_call_as(0, edit_file, path, b""), bytes), 90), "office1 cannot open the file after 90 s")
-        loaded = call_as(0, edit_file, path, b"")
+        loaded = load_after_rebuild(cluster, store, path)
         print(f"office1 has read the save: {is_read}; its write-open after the rebuild loads {loaded}")
         cluster.heal_link(0)
         cluster.wait_committed()

@@ -13,6 +13,7 @@ from harness.checks import IS_CONTROL, require_condition, wait_until
 from harness.cluster import DISK_FAULT_FLAGS, run_scenario
 from harness.files import contains_text, edit_file, print_tree, read_file, write_file
 from harness.processes import ALICE_UID, BOB_UID, Program, call_as
+from harness.takeover import start_filers_in_order
 
 FILERS = ("office0-a", "office0-b")
 
@@ -43,12 +44,7 @@ def save_before_salvage(cluster, alice, directory):
     primary = cluster.kill_primary(0)
     standby, = set(FILERS) - {primary}
     cluster.run_dev("wipe", standby)
-    cluster.run_dev("heal", "office0", "--no-wait")
-    for node in (standby, primary):
-        cluster.run_dev("start", node, "--no-wait")
-        is_active = wait_until(lambda: cluster.get_filer_status(node).get("mode") in ("write-through", "paired"), 60)
-        require_condition(is_active, f"{node} neither serves nor follows")
-    cluster.wait_paired(0)
+    start_filers_in_order(cluster, (standby, primary))
 
 
 def rename_before_failover(cluster, alice, directory):

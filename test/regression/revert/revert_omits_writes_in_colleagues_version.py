@@ -7,16 +7,13 @@ import os
 
 from harness.checks import IS_CONTROL
 from harness.cluster import Cluster, run_scenario
-from harness.files import mark_time, read_file
-from harness.processes import ALICE_UID, BOB_UID, Program, run_shell
+from harness.files import read_file
+from harness.processes import BOB_UID
+from harness.reverts import open_shared_diary
 
 
 def check_revert(cluster: Cluster) -> list[str]:
-    run_shell("umask 0; mkdir site; echo header > site/diary.txt", cluster.get_path(0))
-    cluster.wait_committed()
-    start_time = mark_time().isoformat()
-    alice, bob = Program(ALICE_UID), Program(BOB_UID)
-    first, second = (user.call(os.open, cluster.get_path(0, "site/diary.txt"), os.O_WRONLY | os.O_APPEND) for user in (alice, bob))
+    start_time, (alice, first), (bob, second) = open_shared_diary(cluster)
     bob.call(os.write, second, b"bob\n")
     if IS_CONTROL:
         bob.call(os.close, second)
