@@ -23,5 +23,5 @@ Each time a private directory held, because its mode is among the limits that ev
 **What remains.**
 
 - A version is readable if its directory went from one excluded share to another during its lifetime, and has left both since.
-- A recursive SMB watch still reports names in the share.
-- A directory that the source of an import has renamed arrives under its new name, outside the share. With `--delete` the import reports the former one.
+- A recursive SMB watch still reports names in the share (`excluded_office_watches_share`, an expected failure).
+- A directory that the source of an import has renamed arrives under its new name, outside the share (`import_renames_directory_out_of_share`, an expected failure). With `--delete` the import reports the former one.

@@ -39,8 +39,16 @@ I expected the second row to be enough. Traces showed what it lacked:
 - At 3% of a core the primary took 3.7 s to build its next heartbeat, although that was first in the queue for the mutex. I infer that twelve threads overdraw the quota, and the whole process then stalls.
   Nothing within that process can help.
 
-In a third of the bursts the standby took over from the starved primary, as it should. The single refusal of the fourth row had this cause: the holder's hub node knew no leader for 3 s, so the leader heard nothing of the holder.
+In a third of the bursts the standby took over from the starved primary, as it should.
+
+## Open: a hub node without a leader
+
+The single refusal of the fourth row had this cause: the holder's hub node knew no leader for 3 s, so the leader heard nothing of the holder.
 A leader could wait longer after another node has been lost and has returned. That would also delay real verdicts after each restart of a node, so it was not built.
+
+It needs no overload. In `load/leaderless_hub_node_makes_holder_unreachable`, an expected failure, the path between two hub nodes fails for 4 s, and 9 of 48 write-opens were refused in one run.
+The first attempt cut the holder's node off from both others, and none of 192 was refused: a node without any leader sends its filers away.
+With one failed path it still has some, and waits 2 s before it asks through the third node. That explanation is from the code, not from a trace.
 
 ## Real failures
 
@@ -81,3 +89,4 @@ The profile showed [the scheduler of transfers](bugs/many-downloads-stall-each-o
 
 Any gate lets recalls and idle timers overtake a close or the next step of a save. That may explain the 78 wrong refusals of the [earlier gate](overload-refusals.md).
 A fixed count also lets calls that wait for a large upload block all others, and the calls that would end their wait. The kernel's number of threads is still the only bound.
+In `load/filer_admits_unbounded_calls`, an expected failure, 4,000 waiting opens added 7,997 goroutines. None of them is known to fail for that reason.

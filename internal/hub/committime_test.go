@@ -16,12 +16,17 @@ func (o *testOffice) newFileMove(source *api.Grant, destination namespace.Key, c
 	return request
 }
 
+// addOfficeWithMoveKeys returns a new office, and two keys in different shards.
+func (c *testCluster) addOfficeWithMoveKeys() (office *testOffice, source, destination namespace.Key) {
+	office = c.addOffice("leeds")
+	directoryIDs := office.makeDirectories()
+	return office, namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b")
+}
+
 func TestMoveOfAnOlderFilerAppliesAsOnAnOlderReplica(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(c *testCluster) {
-		leeds := c.addOffice("leeds")
-		directoryIDs := leeds.makeDirectories()
-		source, destination := namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b")
+		leeds, source, destination := c.addOfficeWithMoveKeys()
 		leeds.mustCall(leeds.newFileMove(leeds.writeFile(source), destination, 6))
 		require.NotEqual(t, leeds.lookUp(source).CommitTime, leeds.lookUp(destination).CommitTime)
 	})
@@ -54,9 +59,7 @@ func TestCrossShardMovesHaveOneCommitTime(t *testing.T) {
 func TestSnapshotWaitsForTheOtherHalfOfAMove(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(c *testCluster) {
-		leeds := c.addOffice("leeds")
-		directoryIDs := leeds.makeDirectories()
-		source, destination := namespace.NewKey(directoryIDs[0], "a"), namespace.NewKey(directoryIDs[1], "b")
+		leeds, source, destination := c.addOfficeWithMoveKeys()
 		move, isDecided := leeds.newFileMove(leeds.writeFile(source), destination, api.ControlVersion), false
 		c.interceptForward = func(sender *testNode, request *api.ForwardRequest, isResponse bool) {
 			if request.GetFinish() != nil && !isResponse {

@@ -16,3 +16,4 @@ if the name still has a file, or another office has renamed that away, it lists 
 **Not covered.** A refused `rmdir`, the deletions that the restore of a backup discards, and those of a failed filer that is salvaged without a replay are not listed.
 
 **Test.** `discarded_deletion_is_not_listed`, `move_out_of_moved_directory_acts_as_copy`, and the scenario `discarded_deletion_is_listed`.
+`refused_rmdir_is_not_listed`, `deletion_dropped_by_backup_restore_is_not_listed` and `deletion_dropped_by_salvage_is_not_listed` are expected failures.

@@ -8,6 +8,6 @@
 
 **Fix.** At that merge the filer lists the directory and begins a branch in which each of its files is absent. If there is one, apart from lock files, the branch is kept as a copy, so an export whose names are all free does not mix with the original either.
 
-**Not covered.** The files in subdirectories of the removed document directory, and the replay of a failed filer's log. Neither was tried.
+**Not covered.** The files in subdirectories of the removed document directory stay in the copy. The replay of a failed filer's log was not tried.
 
-**Test.** `reexported_geodatabase_copy_has_removed_table`, and the scenario `reexported_geodatabase`.
+**Test.** `reexported_geodatabase_copy_has_removed_table`, and the scenario `reexported_geodatabase`. `reexported_geodatabase_copy_keeps_subdirectory_table` is an expected failure.

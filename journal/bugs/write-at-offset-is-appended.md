@@ -8,4 +8,4 @@
 
 **Fix.** If the offset is not the end, the mount reads the flags of the thread's system call. Ordinary appends do not pay for that. The flags of `io_uring` and `io_submit` are not visible there, so those writes are still appended.
 
-**Test.** `write_at_offset_is_appended`.
+**Test.** `write_at_offset_is_appended`. `asynchronous_write_at_offset_is_appended`, which uses `io_submit`, is an expected failure.

@@ -1,6 +1,6 @@
 """Alice resolves her conflict copy over SMB, on a new connection. Her editor loads the file, closes it, and saves it with her line appended.
 
-Her save has both edits, but Bob's version becomes a new visible conflict copy. With --control her editor loads and saves through one handle.
+Her save has both edits, but Bob's version becomes a new visible conflict copy. With --control Bob merges in his office, which had no outage.
 """
 
 from harness.checks import IS_CONTROL, require_condition
@@ -25,12 +25,8 @@ def check_merge(cluster):
     call_as(0, edit_file, cluster.get_path(1, "notes.txt"), b"bob ")
     cluster.heal_link(0)
     require_condition(len(copy_names := list_copies(cluster)) == 1, f"expected one conflict copy, found {copy_names}")
-    alice = cluster.connect_user(0, "alice")
-    if IS_CONTROL:
-        with alice.open_file("notes.txt") as file:
-            file.write(file.read_all() + b"alice ")
-    else:
-        alice.write_file("notes.txt", alice.read_file("notes.txt") + b"alice ")
+    editor = cluster.connect_user(1, "bob") if IS_CONTROL else cluster.connect_user(0, "alice")
+    editor.write_file("notes.txt", editor.read_file("notes.txt") + b"alice ")
     new_names = [name for name in list_copies(cluster) if name not in copy_names]
     require_condition((content := cluster.read_tree(1)["notes.txt"]) == b"base bob alice ", f"the merged file has {content}")
     return [f"the merge has made {name!r}" for name in new_names]
