@@ -12,7 +12,7 @@ A verdict is delayed only by evidence that a real cut cannot produce. No such ev
 
 | Who is late | Evidence | Why a real failure lacks it |
 |---|---|---|
-| A shard | The hub node lists it in `late_shards` while it hears a majority of its replicas | A frozen or killed node counts as lost before the heartbeat's wait of 1 s ends |
+| A shard | The hub node lists it in `late_shards` while it hears a majority of its replicas | A frozen or killed node counts as lost before the heartbeat's wait of 1 s ends. One whose [disk hangs](bugs/hung-hub-disks-delay-refusal.md) does not count after 1 s |
 | A hub node | Another node answers, so the heartbeat is repeated there and has not failed | In a cut none does |
 | A primary | Its heartbeats carry the time that its process has lost, and the wait for its mutex | A frozen one sends nothing |
 | A primary that sends nothing | Its standby reports it | A cut or a power loss silences both; otherwise the standby takes over |

@@ -17,4 +17,6 @@
 
 **Cost.** One more name pattern. A bare repository without the suffix is not recognized, and a user name with `~`, `^` or `[` still gives an invalid reference.
 
-**Test.** `outage_breaks_git_repository`. `outage_breaks_bare_repository_without_suffix` is an expected failure.
+A review then found that recovery copies lacked the mark. They have it now.
+
+**Test.** `outage_breaks_git_repository`, `TestRecoveryCopyInARepositoryHasNoSpaces`. `outage_breaks_bare_repository_without_suffix` is an expected failure.
