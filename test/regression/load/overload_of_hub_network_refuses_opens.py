@@ -13,15 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.checks import IS_CONTROL
 from harness.cluster import HUB_NODES, run_scenario
+from harness.hubqueues import run_tc
 from harness.overload import count_log_lines, create_files, edit_file, format_name, summarize_edits
 from harness.processes import run_process
 
 OFFICE_COUNT, USER_COUNT, FILE_BYTES = int(os.environ.get("OFFICE_COUNT", "14")), 16, 700_000
 MEGABITS, QUEUE_SECONDS = 200 if IS_CONTROL else int(os.environ.get("MEGABITS", "12")), 2
-
-
-def run_tc(arguments):
-    run_process(["tc", *arguments.split()])
 
 
 def limit_hub_nodes(cluster):
