@@ -7,6 +7,6 @@
 
 **Cause.** The listed revision was recorded only under the paths of the members, and the second copy had none of them.
 
-**Open.** It must be recorded under the path of the document directory too.
+**Fix.** It is recorded under the path of the document directory too.
 
 **Test.** `resolve_discards_unlisted_export`.

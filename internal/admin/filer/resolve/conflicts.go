@@ -39,10 +39,23 @@ func (r *Resolver) ShowConflicts(request admin.ConflictsRequest) (admin.Conflict
 	for _, conflict := range response.Conflicts {
 		if conflict.Revision != "" {
 			r.shown.revisions.Add(shownConflict{r.view.Caller.UID, conflict.ID}, conflict.Revision)
-			r.shown.revisions.Add(shownConflict{r.view.Caller.UID, namespace.FoldName(conflict.OriginalPath)}, conflict.Revision)
+			for _, originalPath := range listOriginalPaths(conflict) {
+				r.shown.revisions.Add(shownConflict{r.view.Caller.UID, originalPath}, conflict.Revision)
+			}
 		}
 	}
 	return response, err
+}
+
+// listOriginalPaths returns the folded paths of the original of conflict and of its nearest document directory, if it has one.
+func listOriginalPaths(conflict admin.Conflict) []string {
+	original := namespace.FoldName(conflict.OriginalPath)
+	for directory := path.Dir(original); directory != path.Dir(directory); directory = path.Dir(directory) {
+		if namespace.IsDocumentDirectory(path.Base(directory)) {
+			return []string{original, directory}
+		}
+	}
+	return []string{original}
 }
 
 // ListConflicts returns one page of conflicts, in whole file sets.

@@ -70,11 +70,11 @@ func (r *Resolver) ResolveConflict(request admin.ResolveRequest) (admin.ResolveR
 	if request.Revision == "" {
 		request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, conflicts[index].ID})
 	}
-	_, originalRoot := findTreeRoots(members)
-	isOriginalRoot := originalRoot != "" && share.IsSamePath(originalRoot, target.Path)
-	for memberIndex, member := range conflicts { // the list may have shown an earlier conflict
-		if request.Revision == "" && (isOriginalRoot || memberIndex == index && share.IsSamePath(member.OriginalPath, target.Path)) {
-			request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, namespace.FoldName(member.OriginalPath)})
+	for _, member := range conflicts { // the list may have shown an earlier conflict
+		for _, originalPath := range listOriginalPaths(member) {
+			if request.Revision == "" && share.IsSamePath(originalPath, target.Path) {
+				request.Revision, _ = r.shown.revisions.Get(shownConflict{r.view.Caller.UID, originalPath})
+			}
 		}
 	}
 	if request.Revision != "" && request.Revision != conflicts[index].Revision {
@@ -89,7 +89,9 @@ func (r *Resolver) ResolveConflict(request admin.ResolveRequest) (admin.ResolveR
 	}
 	for index := range conflicts {
 		conflicts[index].IsResolved = true
-		r.shown.revisions.Remove(shownConflict{r.view.Caller.UID, namespace.FoldName(conflicts[index].OriginalPath)})
+		for _, originalPath := range listOriginalPaths(conflicts[index]) {
+			r.shown.revisions.Remove(shownConflict{r.view.Caller.UID, originalPath})
+		}
 	}
 	response := admin.ResolveResponse{Conflict: conflicts[index]}
 	response.OtherMembers = slices.Delete(conflicts, index, index+1)
