@@ -124,3 +124,19 @@ The floor for 200 offices in five minutes is thus about 2.1 times 23 GB, or 1.3 
 - The feed and writes to the bucket are not limited, and pause downloads if they fill the queue.
 - A node that loses all other nodes without a reset pauses its downloads for up to 2 s.
 - None of this has run on separate machines.
+
+## The cost on a hub that is not saturated
+
+`failover --victim filer,hub --smb --offices 40 --opens 3000 --duration 60s --mean-size 400kB --unopened-files 1 --users 20` ran with seeds 201 to 203 on one machine with 32 cores.
+The first two rows alternated, and so did the last two, on a second such machine. No run had a violation.
+
+| Milliseconds; the ideal p99 waits are 371, 344 and 348 | p99 open wait | p99 of first opens |
+|---|---|---|
+| `ca4ebc32` | 406, 358, 365 | 294, 271, 265 |
+| `e02ab57f` | **424, 416, 382** | **511, 833, 327** |
+| The same without the limit | 411, 359, 371 | 286, 276, 264 |
+| The same with an initial rate of 32 MiB/s | 426, 360, 372 | 307, 297, 309 |
+
+So the initial rate of 4 MiB/s costs 4 to 16% of the p99, and the other changes since `ca4ebc32` cost nothing measurable.
+I kept it, because 32 MiB/s gives the tests' model a queue of 10 s at the start on a link of 4 Mbit/s, and 2.5 s at 16 Mbit/s. Such queues caused elections and wrong refusals.
+Not tried: to bound the unacknowledged bytes instead of the rate until the first pause, which would start quickly on a fast network only.

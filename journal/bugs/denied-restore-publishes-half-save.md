@@ -5,8 +5,8 @@
 **How it showed.** A shapefile waited for the [repetition of a failed save](failed-save-leaves-mixed-set.md). A user who could only read it asked for its restore, and got "permission denied".
 The other office then read two new members beside an old one.
 
-**Cause.** `waitForCommits` in `internal/admin/filer/restore/relatives.go` ends that wait before the restore checks the caller's permissions.
+**Cause.** `waitForCommits` in `internal/admin/filer/restore/relatives.go` ended that wait before the restore checked the caller's permissions.
 
-**Open.** The check for write access should come first. That has not been tried, and would not cover a restore that is refused because a member is in use.
+**Fix.** The caller must be allowed to write or create the named file before the wait ends. By reading, a restore that is then refused because a member is in use still ends it; that has no script.
 
 **Test.** `denied_restore_publishes_half_save`.

@@ -110,6 +110,7 @@ func testWindowsMetadata(t *testing.T, o offices) {
 	require.ErrorIs(t, o.bob.Remove(private), os.ErrPermission)
 	require.Equal(t, "secret", getAccount(o.Cluster, 1, "alice").connect(t).readText(private))
 	require.Equal(t, "ZoneId=3", o.bob.readText(marked+":Zone.Identifier"))
+	require.Equal(t, "text", o.bob.readText(marked)) // An uncached file has the offline attribute too.
 	information := getAccount(o.Cluster, 1, "bob").runSmbclient(t, "allinfo "+marked)
 	require.Contains(t, information, "attributes: RHSA")
 	require.Regexp(t, `marked.docx +AHSR +4 `, getAccount(o.Cluster, 1, "bob").runSmbclient(t, "ls "+o.directory+"*"))

@@ -12,6 +12,7 @@ import (
 	"leasefs/api"
 	"leasefs/internal/admin/filer/history"
 	"leasefs/internal/admin/filer/share"
+	"leasefs/internal/core/access"
 	"leasefs/internal/core/filesystem"
 	"leasefs/internal/core/namespace"
 )
@@ -39,7 +40,7 @@ func (r *restoration) findRelatives(target *share.Location, version *api.Entry, 
 	relatives[ownName].past = version
 	names := slices.Sorted(maps.Keys(relatives))
 	if !isInDocument && len(names) > 1 {
-		if err := r.waitForCommits(target.Parent, relatives); err != nil {
+		if err := r.waitForCommits(target, relatives); err != nil {
 			return nil, err
 		}
 		for _, name := range names {
@@ -138,9 +139,21 @@ func ConvertMemberName(member, formerName, name string) string {
 	return member
 }
 
+// checkChangeAllowed checks that the caller may write the file target, or create it if it is missing.
+func (r *restoration) checkChangeAllowed(target *share.Location) error {
+	if target.GetInode().GetKind() != api.Kind_KIND_FILE {
+		return r.view.CheckLink(target)
+	}
+	if err := r.view.CheckAccess(target.GetInode(), access.Write); err != nil {
+		return target.WrapError(err)
+	}
+	return nil
+}
+
 // waitForCommits returns once this office has an uncommitted change of at most one of relatives. Only the commits show
 // which changes belong together.
-func (r *restoration) waitForCommits(directory *share.Location, relatives map[string]*relative) error {
+func (r *restoration) waitForCommits(target *share.Location, relatives map[string]*relative) error {
+	directory := target.Parent
 	var pending []string
 	for _, name := range slices.Sorted(maps.Keys(relatives)) {
 		pending = append(pending, relatives[name].spelling)
@@ -158,6 +171,9 @@ func (r *restoration) waitForCommits(directory *share.Location, relatives map[st
 		if time.Now().After(deadline) {
 			return directory.WrapError(fmt.Errorf("%q and %q may belong together, and their saves are not committed after %s; repeat the command later",
 				pending[0], pending[1], commitTimeout))
+		}
+		if err := r.checkChangeAllowed(target); err != nil {
+			return err
 		}
 		// This ends the set's wait for the repetition of a failed save. The next iteration checks the outcome.
 		_, _ = r.view.FileSystem.WaitCommittedBeneath(r.view.FsCaller, directory.Attributes.Node, pending[0], time.Second)
