@@ -7,6 +7,6 @@ The other office then read two new members beside an old one.
 
 **Cause.** `waitForCommits` in `internal/admin/filer/restore/relatives.go` ended that wait before the restore checked the caller's permissions.
 
-**Fix.** The caller must be allowed to write or create the named file before the wait ends. By reading, a restore that is then refused because a member is in use still ends it; that has no script.
+**Fix.** The caller must be allowed to write or create the named file before the wait ends. By reading, a restore that is then refused because another member is in use or not writable still ends it; that has no script.
 
 **Test.** `denied_restore_publishes_half_save`.

@@ -7,3 +7,4 @@
 **Cause.** That office had read only a stream of the file. It rightly reported the offline attribute until prefetch had fetched the contents.
 
 **Fix.** The test reads the file first. Its checks are unchanged.
+An independent, model-run review found it as strict as before.
