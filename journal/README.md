@@ -221,7 +221,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 - [Tracing the peak's slow opens](peak-traces.md)
 - [A collapsed peak, and the measurements around it](final-measurements.md) †
 - [Getting through ten minutes](ten-minute-peak.md) †
-- [The peak at full size: where the time goes](full-size-peak.md)
+- [The peak at full size: where the time goes](full-size-peak.md) †
 - [The peak at full size in 0.7.0: where the time goes](full-size-peak-0.7.0.md)
 - [What the fixes of 0.7.0 cost the peak](cost-of-fixes-in-0.7.0.md)
 - [Earlier results](earlier-results.md)
@@ -262,6 +262,7 @@ A † marks an entry that a later one has [superseded](#superseded-entries), who
 | [final-measurements](final-measurements.md) | The collapsed peak | [ten-minute-peak](ten-minute-peak.md) |
 | [projects](projects.md) | The fixed limit on unread bytes | [prefetch-accuracy](prefetch-accuracy.md) |
 | [ten-minute-peak](ten-minute-peak.md) | The figures of forty offices | [full-size-peak](full-size-peak.md) |
+| [full-size-peak](full-size-peak.md) | The figures of 40, 200 and 400 offices | [full-size-peak-0.7.0](full-size-peak-0.7.0.md) |
 | [awaited-downloads](awaited-downloads.md) | Downloading a file's end twice | [datagram-downloads](datagram-downloads.md) |
 | [failure-detection](failure-detection.md) | The table for hub nodes 80 ms apart | [regions](regions.md) |
 | [hub-knee](hub-knee.md) | The limit on a node's downloads | [hub-egress](hub-egress.md) |

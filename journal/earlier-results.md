@@ -250,6 +250,51 @@ Eight hub nodes have 6 cores each, which also run MinIO. The machines' speeds va
 The targets are 1.25 times the ideal, 3.3 s, twice the ideal in the worst office, and 150 ms for a save. The [journal](ten-minute-peak.md) divides the slow opens by cause.
 Both runs were stopped before they had read back all saved files, so neither shows that no save was lost. The second reported no double grant, stale write-open, wrong refusal or corrupt read.
 
+### Forty offices over SMB, with 1% loss
+
+```sh
+leasefs-bench busy-peak --smb --mean-size 4MB --importers 4 --users 150 --outage 1s --victim filer,hub --direct-seeding \
+  --up-flag=--loss=1% --up-flag=--cache-size=9GiB --machines FILE --seed SEED
+```
+
+This runs for ten minutes [across machines](../docs/development/scale.md) with real TCP and UDP: 30,000 write-opens with a mean of 4 MB, three 2 GB uploads, and an office that returns with 25,000 leased files
+after 8 to 10 minutes. The busiest office loses its primary halfway, and a hub node fails later. Nine hub nodes have 6 cores each, and MinIO has eight or nine machines of 2. A pair shares a machine of 4 cores with its clients;
+the five busiest have one for each filer, and caches of 16 GiB. The hosts withheld a median of 8 to 16% of the CPU time, and up to 56%. Each column is one run, which read back every saved file and had no violation.
+
+| Seconds | `9fec5a0e`, seed 91, `--largest-size 2GB` | About `9ee0d7fd`, seed 91 | `14a185cb`, seed 94 | Target |
+|---|---|---|---|---|
+| Median open wait | 0.034 | 0.035 | 0.035 | |
+| p99 open wait | **1.35** | **1.28** | **1.04** | 1.1 times the ideal, plus a round trip |
+| Its ideal; with a round trip for the loss | 0.47; 0.69 | 0.47; 0.69 | 0.55; 0.71 | |
+| p99 absolute time (ideal) | 3.17 (2.37) | 2.60 (2.37) | 2.41 (2.64) | |
+| p99.9 open wait (ideal) | **12.5** (5.2) | **12.4** (5.2) | **10.2** (6.0) | 2, which the links do not allow |
+| Worst office's p99 wait (ideal) | **6.2** (1.1) | **3.0** (1.1) | **3.2** (1.5) | 1.25 times the ideal |
+| Save with a standby, median and p99 | 0.07, **1.02** | 0.08, **1.13** | 0.08, **0.96** | 0.3 |
+
+[The peak at full size](full-size-peak.md) has the phases, the load of the machines, and the causes of the slowest opens.
+
+### 200 and 400 offices, shortly before 0.6.0
+
+```sh
+leasefs-bench failover --smb --offices 200 --opens 75000 --duration 5m --mean-size 1MB --importers 4 --users 140 --head-users 2000 --head-megabits 1000 \
+  --victim filer,hub --direct-seeding --up-flag=--loss=1% --up-flag=--cache-size=SIZE --machines FILE --seed 92
+```
+
+This is a firm of 30,000 staff on 222 machines, at `1e036e20`. Nine hub nodes have 8 cores each, and can send about 0.5 Gbit/s each. Most pairs share a machine of 2 cores with their clients.
+The tree has only the 75,000 files that are opened. Each column is one run, in which the hosts withheld a median of 11 to 15% of the CPU time. Neither lost a save, granted a file twice or returned a wrong byte.
+
+| | Caches of 9 GiB | Caches of 75% of the working set |
+|---|---|---|
+| Median and p99 open wait; the ideal p99 is 0.36 s, or 0.57 s with a round trip | 0.03 s, **2.4 s** | 0.22 s, **31 s** |
+| Wrong refusals, and failed operations, of 150,000 | 0, 0 | **89, 115** |
+| Sent by the hub's machines | 2.1 Gbit/s | 3.2 Gbit/s, which saturates it |
+| The hub's CPU time for each office | 9% of a core | 10% of a core |
+| Until all 2,000 connections of the head office have returned from its failover | 22 s | 22 s |
+| Samba's memory for each of them | 1.9 MB | 1.8 MB |
+
+`morning-peak --offices 400 --opens 30000 --duration 60s --mean-size 80kB --users 150 --seed 93` has ten times the load of the firm, through the mounts and without loss. In one run at `ae8fac94`, eight offices shared each machine of 4 cores,
+and saturated a tenth of those machines. The p99 open wait was **5.8 s** (ideal 0.36), and 0.9 s on the median machine. There were **5 wrong refusals**. The hub used 5.5% of a core for each office, and each office about 28%.
+
 ### 40 and 400 offices at the ordinary load
 
 `morning-peak --offices N --opens 2000 --duration 40s --mean-size 80kB --users 150 --seed 61` ran once for each row at `a3219a7`, through the mounts and without packet loss.
