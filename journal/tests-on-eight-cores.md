@@ -16,3 +16,6 @@
 
 The scripts in `test/regression/load` need an idle machine or minutes of several cores, so they run only on request. Each fix among them also has a test on simulated time.
 The separate `go vet` is gone, because the linter includes it. `-trimpath` lets a fresh clone reuse the build cache.
+
+Two whole runs of this arrangement took 41 and 42 minutes on 8 cores with 64 GiB, with the packages installed: about 5 for the linters and unit tests, 12 to 16 for the tests of clusters, 4 for Samba 4.22, and 17 to 20 for the scripts.
+Each had one failure: [`ESTALE` for exchanged directories](bugs/exchanged-directories-give-estale.md), and [a test's race with prefetch](bugs/metadata-test-races-with-prefetch.md).

@@ -8,4 +8,4 @@ After 47 s one `mkdir` failed with `ESTALE`, in the one such run of `e02ab57f` a
 **Cause.** Not confirmed. A change of names [returns `ESTALE` once](../directory-lock.md), so that it can wait outside the kernel's lock, and the filer remembers that for `restartTimeout`, 30 s.
 If the repeated call queues for the directory's lock for longer, the filer would take it for a first attempt, and the kernel would pass the second `ESTALE` on.
 
-**Fix.** Open; none was tried. **Test.** None yet: it has not been reproduced on one machine.
+**Fix.** Open; none was tried. **Test.** None yet: 64 threads at a round trip of 1 s did not reproduce it on one machine.
